@@ -6,7 +6,7 @@
 
   <groupId>waves</groupId>
   <artifactId>waves</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <name>waves</name>
   <description>Empties a data hall by live migration.</description>
 

@@ -27,6 +27,7 @@ FORMATS = "qcow2", "raw"
 BLOCK, BLOCKS_A_DISK = 4096, 8192
 # Unless a definition says otherwise, libvirt lets its QEMU run on every core, whatever this process may use.
 CORES = ",".join(map(str, sorted(os.sched_getaffinity(0))))
+LIBVIRT_SOCKET = "run/libvirt/libvirt-sock"
 KERNEL_LINE = "console=null nokaslr mitigations=off no_timer_check cryptomgr.notests"
 
 
@@ -50,6 +51,22 @@ def block_of(write: int) -> int:
 
 def peer_pid(line: socket.socket) -> int:
     return struct.unpack("3i", line.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0]
+
+
+def libvirt_host(stack: contextlib.ExitStack, home: Path, log: Path, qemu_setting: str) -> subprocess.Popen:
+    """Starts a libvirt daemon with all its files in `home`. Each line written to the result starts it again."""
+    (settings := home / "etc/libvirt").mkdir(parents=True)
+    (home / "agent").mkdir()
+    (settings / "libvirtd.conf").write_text(f'host_uuid = "{uuid.uuid4()}"\n')
+    (settings / "qemu.conf").write_text(
+        f'stdio_handler = "file"\nsecurity_driver = "none"\nmax_core = 0\n{qemu_setting}\n')
+    with log.open("a") as file:
+        keeper = stack.enter_context(subprocess.Popen(
+            ["bash", ROOT / "src/main/resources/waves/lab/qemu/libvirt-host", home],
+            stdin=subprocess.PIPE, stdout=file, stderr=file, bufsize=0))
+    keeper.stdin.write(b"\n")
+    until((home / LIBVIRT_SOCKET).exists, "libvirt to start")
+    return keeper
 
 
 class Link:
@@ -237,17 +254,8 @@ exec qemu-system-x86_64 -daemonize -nodefaults -display none -m "${{bytes}}B" -a
         start.chmod(0o755)
 
     def start_libvirt(self, host: str) -> None:
-        (settings := self.folder / host / "etc/libvirt").mkdir(parents=True)
-        (self.folder / host / "agent").mkdir()
-        (settings / "libvirtd.conf").write_text(f'host_uuid = "{uuid.uuid4()}"\n')
-        (settings / "qemu.conf").write_text(
-            f'stdio_handler = "file"\nsecurity_driver = "none"\nmax_core = 0\nshared_filesystems = ["{self.shared}"]\n')
-        with (self.folder / f"libvirt-{host}.log").open("a") as log:
-            self.daemons[host] = self.stack.enter_context(subprocess.Popen(
-                ["bash", ROOT / "src/main/resources/waves/lab/qemu/libvirt-host", self.folder / host],
-                stdin=subprocess.PIPE, stdout=log, stderr=log, bufsize=0))
-        self.start_daemon(host)
-        until(self.socket(host).exists, "libvirt to start")
+        self.daemons[host] = libvirt_host(self.stack, self.folder / host, self.folder / f"libvirt-{host}.log",
+                                          f'shared_filesystems = ["{self.shared}"]')
 
     def start_daemon(self, host: str) -> None:
         os.write(self.daemons[host].stdin.fileno(), b"\n")
@@ -258,7 +266,7 @@ exec qemu-system-x86_64 -daemonize -nodefaults -display none -m "${{bytes}}B" -a
             return peer_pid(line)
 
     def socket(self, host: str) -> Path:
-        return self.folder / host / "run/libvirt/libvirt-sock"
+        return self.folder / host / LIBVIRT_SOCKET
 
     def libvirt_uri(self, host: str) -> str:
         return f"qemu+unix:///session?socket={self.socket(host)}"

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import cache
 from pathlib import Path
 
+from disk_guests import CORES, peer_pid
 from real_guests import Monitor
 from two_hosts import MIB, ROOT
 
@@ -67,14 +68,25 @@ class Guests:
             -machine memory-backend=ram -bios {self.firmware} -pidfile {self.folder}/{side}-{name}.pid
             -qmp unix:{self.folder}/{side}-{name}.watch,server=on,wait=off""".split()
 
+    def domain(self, side: str, name: str) -> str:
+        """The same guest as libvirt's XML, on the machine type that libvirt's hosts commonly have."""
+        return f"""<domain type='qemu' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'>
+          <name>{name}</name><memory unit='GiB'>{self.gib}</memory><vcpu cpuset='{CORES}'>1</vcpu>
+          <os><type arch='x86_64' machine='pc'>hvm</type><loader type='rom'>{self.firmware}</loader></os>
+          <features><acpi/><tcg><tb-cache unit='MiB'>1</tb-cache></tcg></features>
+          <devices><controller type='usb' model='none'/><memballoon model='none'/><serial type='null'/></devices>
+          <qemu:commandline><qemu:arg value='-qmp'/>
+            <qemu:arg value='unix:{self.folder}/{side}-{name}.watch,server=on,wait=off'/></qemu:commandline>
+        </domain>"""
+
 
 class Copy:
     """One QEMU of a guest."""
 
     def __init__(self, guests: Guests, side: str, name: str) -> None:
-        self.guests, self.name, stem = guests, name, guests.folder / f"{side}-{name}"
-        self.monitor = Monitor(f"{stem}.watch")
-        self.pid = int(Path(f"{stem}.pid").read_text())
+        self.guests, self.name = guests, name
+        self.monitor = Monitor(guests.folder / f"{side}-{name}.watch")
+        self.pid = peer_pid(self.monitor.line)
 
     def ask(self, line: str) -> str:
         return self.monitor.call("human-monitor-command", command_line=line)

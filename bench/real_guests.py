@@ -33,7 +33,8 @@ class Monitor:
     """A QMP connection that keeps every event. `ended` is set once QEMU has hung up."""
 
     def __init__(self, path):
-        self.file = dial(path).makefile("rw")
+        self.line = dial(path)
+        self.file = self.line.makefile("rw")
         self.events, self.replies, self.ended = [], SimpleQueue(), threading.Event()
         self.file.readline()
         threading.Thread(target=self.read, daemon=True).start()

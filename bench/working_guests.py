@@ -1,6 +1,15 @@
 """Six kinds of Linux guest at work, which are saved once their memory is full and then restored for each run.
 
-Their images come from ../shared/tools/guests/build.sh.
+This repository cannot build their images. The published figures used those of ../shared/tools/guests/build.sh, which
+is kept with the reference sites. Without that folder, you must supply a folder IMAGES that holds:
+
+vmlinuz, initrd   an x86-64 Linux kernel, and an initial RAM disk that can mount a virtio disk
+root.img          a raw root file system with no partition table, which the guest sees as /dev/vda
+NAME.img          a raw data disk, /dev/vdb, for each value of DATA_IMAGES
+
+At boot, root.img must start the workload that `work=KIND` names on the kernel's command line. It must print READY on
+the first serial port once that has filled the guest's 1 GiB, and then a line that begins with MEM every few seconds.
+The kinds are PostgreSQL under pgbench (pgtext), Redis, a JVM service, a kernel build, an idle server, and nginx.
 """
 from __future__ import annotations
 

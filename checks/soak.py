@@ -105,8 +105,11 @@ class Soak:
         return disks
 
     def is_clear(self) -> bool:
-        """Whether the storage has nothing left of the last crossing but the guests' disks."""
-        return True
+        """Whether the storage has nothing left of the last crossing but the guests' disks.
+
+        A destination whose agent was killed may have set its copies aside, and is the next crossing's source.
+        """
+        return not any(self.folder.glob("[ab]/disks/.waves/*/aside-*"))
 
     def clear_up(self) -> None:
         def delete_set_aside() -> None:

@@ -180,6 +180,7 @@ symptom. The folder [runs/](runs) has the [records of runs](#records-of-runs).
 | [libvirt](libvirt.md) | How libvirt is driven |
 | [libvirt-devices](libvirt-devices.md) | Devices and saved state under libvirt |
 | [versions](versions.md) | Which versions of QEMU and libvirt work |
+| [kvm](kvm.md) | What was mended for KVM and SELinux without running them, and how an operator proves it |
 | [bookings](bookings.md) | How migrations are booked with a control plane |
 | [cloud-inventory](cloud-inventory.md) | How a cloud's inventory is followed, and its records corrected |
 | [nova-driver](nova-driver.md) | The driver inside Nova |
@@ -253,6 +254,7 @@ symptom. The folder [runs/](runs) has the [records of runs](#records-of-runs).
 | entry | subject |
 | --- | --- |
 | [runs/long-checks](runs/long-checks.md) | The long checks |
+| [runs/manual-trial](runs/manual-trial.md) | Five tasks done from the manual alone, on libvirt hosts |
 | [runs/nova](runs/nova.md) | The parts of `checks/nova` |
 | [runs/scripts-of-earlier-bugs](runs/scripts-of-earlier-bugs.md) | The scripts of earlier bugs, run again |
 | [runs/upgrades-from-each-release](runs/upgrades-from-each-release.md) | Upgrades during an evacuation, from each release |

@@ -74,8 +74,31 @@ A review found that an image which was written between the commit and its settin
 
 ## Moves under faults
 
-The aim was 100 moves on Ceph, and it was **not reached**: 27 were completed. Their faults were a killed `qemu-nbd`, a killed source agent, a full pool, and a stall and a power cut of each cluster.
+The aim was 100 moves on Ceph. The first attempt did **not reach** it: 27 were completed. Their faults were a killed `qemu-nbd`, a killed source agent, a full pool, and a stall and a power cut of each cluster.
 Three more crossings were stopped by hand within two minutes, to free their cores. No flushed write was lost, no second passed the budget, and no pause or write passed its limit without a fault. The one breach was the freeze above.
 **The one crossing with a killed destination agent failed** the check's wait of 180 s, on cores that it shared with other tests. The new agent took 80 s to outwait Ceph's watch and set the three guests' copies aside,
 and those must then be sent again. It was not rerun. Letting `qemu-nbd` close its image when its agent dies would save 30 s of that.
 Twelve more moves were right on iSCSI LUNs of `tgt`, under faults of the destination's agent and of `qemu-nbd`, which had no victim in one crossing. Power was cut to clusters, never to a guest's host.
+
+## 129 more moves under faults, and four frozen guests
+
+Somebody who had not written the code ran 43 crossings of `checks/disks --storage ceph`, numbers 4 to 46 of its order, on 511bd000 with two fixes that do not touch Ceph.
+A wrapper ran the check's own crossings with its own limits, but would go on after a failure. The guests were emulated, on six cores that a second such run shared, at machine loads of 48 to 270.
+
+**The check fails:** a guest froze in four crossings. No flushed write was lost, no guest ran twice, no second passed the budget, and no pause or write passed its limit without a fault to excuse it.
+A crossing took 40 to 136 s. In three, no `qemu-nbd` was running when it was to be struck. 23 attempts were aborted as not ready within the pause limit, and were tried again. Power was cut only to clusters, never to a guest's host.
+
+| when the source's cluster stalled or lost power | crossings | how long a guest stood still |
+| --- | ---: | --- |
+| in seeding, at the stop, or at the resume | 4 | never over 1 s |
+| just after the copies were lent, or after the destination's QEMU had started | 4 | **14, 14, 19 and 25 s** |
+
+So the window that is described above is no rare race: it caught a guest each time that the fault came as a migration opened. In the three freezes whose logs were read, the destination had logged `receiving`,
+and the source logged `sending` only once the cluster was back. Which request held QEMU was not traced. The candidates are libvirt's own description of the disks and the agent's opening of its exports.
+Moves between Ceph clusters were not refused for this. The freeze lasts only while the guest's own disk does not answer, and a refusal would leave every such guest in the hall that loses power.
+
+**A killed destination agent** no longer failed a crossing: five took 46 to 129 s. In a traced one, the new agent had set the copies aside 39 s after the kill, of which 30 s is Ceph's watch.
+
+**Three earlier crossings failed the wait of 180 s,** on b41f9d86, while other programs left the run under two cores in the one measurement that was made. They had a killed `qemu-nbd`, a power cut of the destination's cluster, and a killed destination agent.
+In the first, seeding alone took 157 s. In the other two, switchover after switchover missed the pause limit; the second ended with the right data after 251 s, and the third was stopped by hand.
+The last of these faults is also the first of the 43. Two more crossings of those starved runs were right, in 147 and 178 s.

@@ -108,7 +108,7 @@ Its reader wrote none of them.
 | the rest of 42c4237a; a8629134 | Kept. Each follows the manual, or changes only what is waited for or simulated. |
 | `DrainReachTest` | The new outcome is the manual's of a13b9110. The test had stopped looking before the night's start, and looks there again. |
 | `NovaTest` | The deleted server's case had been given 100 s for 10, which it does not need. It has 10 again. The abort's case is weaker in CI, since only `checks/nova shared-user` shows that the driver spares the other's migration. |
-| `HostAgentTest`, `DoubtTest`, `VacanciesTest`, `UnheardHostsTest` | As strict or stricter. The three tests that now give the source's word still demand the loss, and a fourth forbids it before that word. |
+| `HostAgentTest`, `DoubtTest`, `VacancyProofsTest`, `UnheardHostsTest` | As strict or stricter. The three tests that now give the source's word still demand the loss, and a fourth forbids it before that word. |
 | `DatagramTest` | As strict for its parts. No test shows a default collector refusing another user, which would need a second one. |
 | two rows on pauses in `docs/promises.md` | No promise is weaker. Under the named fault alone the guest still goes back with no operator, two round trips later. It never could while its source was silent, and may now run sooner at its destination. |
 | `shrink_forbidden` | It only spoils a record for the self-test, and `kept-raw` is unchanged. But the division by zero shows that `disks` 207171 had a landed copy with no connections, which fails `kept-raw`. That verdict was never printed. |
@@ -301,7 +301,7 @@ because the rule changed so on purpose ([`untraced-seeds`](bugs/untraced-seeds.m
 
 ## The cost of a first survey
 
-`IntakeTest.aFirstSurveyCostsTheDecidingThreadLittleMoreForALargerSite` was a known bug, and measured the rules, which no longer run on the decision thread. It now measures all that this thread
+`InventoryIntakeTest.aFirstSurveyCostsTheDecidingThreadLittleMoreForALargerSite` was a known bug, and measured the rules, which no longer run on the decision thread. It now measures all that this thread
 does to the ledger: holding the command, lending the draft, taking it back and committing. Its bound is the same, and it must now pass.
 
 ## The excuses for shut-off and saved guests, narrowed
@@ -356,3 +356,36 @@ Somebody else reviewed the first four, and asked for the narrower excuses in the
 | --- | --- | --- |
 | the agreement of records in `checks/nova` | It demanded that every server be `ACTIVE`, run and answer pings. Two new servers must instead be `PAUSED` and `SHUTOFF`, in Nova and in libvirt, and are not pinged. | Yes for all the earlier servers. Only libvirt's state shows that the two do not run. The shut-off one must also keep a pattern on its disk, and must not have been booted again. |
 | `hall` and `late-boot` | The hall also has those two servers. | Stricter. |
+
+## A revert in the trials of shut-off guests
+
+A model that had not written `checks/shut-off-guests` read its two unreviewed changes.
+
+| check | finding | now |
+| --- | --- | --- |
+| the new record that it takes after an owner's revert | If the guest was unsound, the wait for that record ended in silence, and the unsound state became the baseline. A lost snapshot would have become part of it too. | Both fail the trial. The nine trials of `owner-reverts` pass at b41f9d86. |
+| 16 trials to a hall | Each trial has the same step, fault, waits and comparisons as before. Only fewer finished guests stand beside it, which no assertion is about. | Unchanged. A move beside a hundred shut-off guests is not tried by this check. |
+
+## Changed for the second round of storage trials
+
+| check | change | as strict? |
+| --- | --- | --- |
+| `checks/disks` on files | It crashed after a killed destination agent had set its copies aside, as [the manual](../docs/disks.md#set-aside-images) says that it may: the next crossing took those copies for the source's old images. Each crossing now ends with `waves disks --delete`, until nothing is set aside, as on the other kinds of storage. | Stricter: the command must now remove such copies. The comparison of blocks is unchanged. |
+| `checks/shut-off-guests` | It has a new kind, `off-block`, which only `--kind` chooses. A forced start is left to the other kinds, since [it fails on a device](bugs/write-to-a-leaving-device-is-lost.md). | The default trials are the same. |
+
+## The folder of `refused-cold`
+
+| check | change | as strict? |
+| --- | --- | --- |
+| `refused-cold` in `checks/nova` | Anybody may now write the folder that it puts at each destination. Only root could before, so the agent refused the seed, and the refusal by Nova that the part waits for never came. | Yes. Its waits and assertions are the same, and no permission now protects the file that must survive. The change has not been reviewed yet. |
+
+## Changed for the outside check on real guests
+
+| check | change | as strict? |
+| --- | --- | --- |
+| `emptied` in `checks/promises`, and the wait before it | They demanded two safe racks. They now demand as many as the scenario's hall has. | Yes: the hall of every scenario of `checks/promises` has two. A second reader agrees. |
+
+## A stuck reader of events, on a slow machine
+
+`EventsIT.aStuckReaderHoldsUpNothing…` demanded exactly 4,000 lines, and failed with 4,006 on a loaded machine. No agent runs in that test, so after about 20 s its six hosts are rightly announced as silent.
+It now counts those lines apart, and the last index must still be exact. A second reader found the old test wrong, and asked that the silent lines have no index and name distinct hosts of the site. They now must.

@@ -51,13 +51,14 @@ None was timed by itself. The shares are of the decision thread's samples in one
 
 ## Figures
 
-[The manual](../docs/performance.md#a-region) has three runs at 100,000 VMs of 178fc311, each beside 7eb84657 on the other half of an idle machine. That build has other changes too.
+[The list of earlier figures](runs/earlier-figures.md#a-region) has three runs at 100,000 VMs of 178fc311, each beside 7eb84657 on the other half of an idle machine. That build has other changes too.
 No acknowledged command was lost. The longest turn fell from 2.5 to 3.0 s to 0.3 to 0.6 s, which still misses 0.2 s. After a failover the new leader had turns of 0.22 to 0.36 s in every run, and once one of 1.4 s.
 Reads in the first 8 s after `evacuate` were slower than the table's: `status` took 138 to 201 ms at the 99th percentile, against 107 to 197 ms.
 
 **Pauses among later surveys grew,** to 294, 124 and 30 ms from 25, 57 and 51. There are only one or two such pauses in a run, and the cause was not traced. A guess: the survey used to delay a proof, which made
 the log count as slow, so that no guest stopped while all hosts then listed their guests again. The empty proofs are quick, so a guest may now stop at once. If so, the gate should stay shut until those listings are in.
 One pause of 638 ms came as agents returned, where 7eb84657 had 190 ms at most. The benchmark's 1,800 agents share one thread, so it may be the benchmark's own.
+Later runs bore the guess out, and [it was fixed](bugs/downtime-after-a-survey.md).
 
 The first survey's answer comes 0.4 to 0.8 s later than in 7eb84657, and its hosts are checked 0.5 to 1.4 s later. The leader now encodes its rows and indexes the VMs twice.
 

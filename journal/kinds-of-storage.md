@@ -66,3 +66,24 @@ The rate of seeding was not compared with `rbd bench`. The source has only 128 K
 Few moves under faults were run. On Ceph, three were right after a killed `qemu-nbd`, and three after a power cut of the destination's cluster, the latter with the
 limit of 5 s. A crossing with a full pool was stopped after three minutes with one guest of three moved. One with a cut link, beside a second test on the same cores,
 had moved none by then. On loop devices, twelve moves were right after a killed or frozen agent or `qemu-nbd`.
+
+## A second party's trials
+
+Somebody who had not written the code ran these later, with emulated guests on six shared cores. Each crossing moves three guests. The crossings ran through a wrapper of `checks/disks` that keeps its faults, order and limits.
+[Ceph has its own entry](ceph-moves.md#129-more-moves-under-faults-and-four-frozen-guests), and its check fails.
+
+| trial | result |
+| --- | --- |
+| shut-off guests on loop devices, under killed agents, a killed leader, and an owner's starts and writes | **3 of 32 failed:** two writes by hand were lost, which is [fixed](bugs/write-to-a-leaving-device-is-lost.md), and one guest that was defined anew started on both hosts, which is not |
+| the same, with only writes by hand and forced starts, after that fix | 9 of 9 writes were right. **2 of 9 forced starts failed** |
+| files, the QEMU driver | The first run ended in its seventh crossing, by [a fault of the check](changed-checkers.md#changed-for-the-second-round-of-storage-trials). The mended check had 35 right crossings |
+| files, the libvirt driver | 35 right crossings |
+| loop devices | 10 right crossings |
+| iSCSI LUNs of `tgt` | 10 right crossings |
+| `checks/zoo block block-qcow2 off-block` | 3 of 3 moved intact |
+| files, the QEMU driver, with the destination's memory preallocated | 8 right crossings |
+
+In one crossing of each of the four plain runs, no `qemu-nbd` was running when it was to be struck.
+
+The check's guests have 128 MiB, so its usual runs never preallocate. For the last row they had 1 GiB, all resident at the first host, and each QEMU had about 1,057 MiB resident after every move.
+Each fault came up to 1.5 s after the destination's QEMU had started: either agent was killed, frozen or cut off, or the link or the leader was cut off. Whether a fault fell within the allocation itself was not recorded.

@@ -2,24 +2,30 @@
 
 ## The problem
 
-One migration was an `Attempt`, a `Flight`, a `Move`, a `Migration` and a `Transfer`, and a `Transfer` in the log is a copy of disks. About 80 class names are used in two packages or more.
+One migration was an `Attempt`, a `Flight`, a `Move`, a `Migration` and a `Transfer`, and a `Transfer` in the log is a copy of disks. About 90 class names were used in two packages or more.
 
 ## What was done
 
-The [glossary](../docs/contributing.md#glossary) gives one word for each thing, and the older names that the code still has. Nothing older was renamed, since each of these touches dozens of files,
-and is best done while nobody else has changes open. The names in the log's messages can change freely, but those in the API and in the agents' messages' JSON cannot.
+The [glossary](../docs/contributing.md#glossary) gives one word for each thing. Then 169 classes were renamed in one commit, "Give each class a name of its own", at a moment when nobody had changes open.
+The compiler's own symbol table found each use, since a search for the text cannot tell `Snapshots` of one package from `Snapshots` of another.
 
-## The renames that are left
+Where two classes shared a name, the one that the field would mean by it kept it. The other gained its subject, as `RaftIntake` and `SimulatedHypervisor` did. These are the renames that older entries of this journal are most likely to need:
 
-| today | proposed | why |
+| before | now | why |
 | --- | --- | --- |
 | `Flight`, `Flights` | `LeaderAttempt`, `LeaderAttempts` | It is the leader's picture of an attempt. |
 | `planner.api.Move` | `AttemptView` | It is an attempt, and `move` is a command. |
-| `planner.Transfer`, `GuestHistory.Transfer` | `RehearsedMigration`, `MemoryCopy` | Neither is a transfer of disks. |
-| the log's `Transfer`, `Transfers`, `TransferRecords` | `SeedCopy`, `SeedCopies`, `SeedRules` | The manual says "seed". |
-| `MoveRecords`, `HostRecords`, `BookingRecords`, `EventRecords`, `CloudRecords` | `AttemptRules` and so on | They are rules, and "record" also means a row, an entry and a report. |
+| `planner.Transfer` | `RehearsedMigration` | It is not a copy of disks. |
+| `Transfers`, `TransferRecords` | `DiskCopies`, `SeedEntries` | The manual says "seed". |
+| `MoveRecords`, `HostRecords` and so on | `AttemptEntries`, `HostEntries` and so on | "Record" also meant a row and a report. |
 | `HostDrains`, `Demand` | `NamedRequests`, `RankedRequest` | A return has a name too. |
-| `Night`, `NightReport`, `Errand` | `EvacuationRecord`, `EvacuationReport`, `EvacuationProgress` | An evacuation need not be at night. |
-| `Intake` (three), `Delivery` (three), `Snapshots` (three), `Census`, `Outbox`, `Refusal`, `Steering` | a name with its subject, such as `InventoryIntake` | Each means unrelated things in different packages. |
+| `NightReport`, `Errand`, the audit's `Night` | `EvacuationReport`, `EvacuationProgress`, `RunEvidence` | An evacuation need not be at night. |
 
-A name that two drivers, or the product and the simulator, use for the same thing can stay.
+`git log --follow` finds any other.
+
+## What was not renamed
+
+- The API's classes, such as `Night` and the report's `Wave`, because the OpenAPI description takes its schemas' names from them.
+- The kinds of `Need`, such as `Resource`, because agents of different releases exchange them by name.
+- The log's messages, such as `Transfer`. Their names could change, but that was not done.
+- Variables, methods and comments. Many still say "flight", "night" or "transfer".

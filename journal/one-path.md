@@ -105,7 +105,7 @@ has been mended without a test. Two small faults remain. Several channels' hands
 
 ## The outcome
 
-This is 2cc871f6 with QEMU, on another such machine. [Performance](../docs/performance.md#streams-at-real-rates) has the runs, in which QEMU's own multifd with TLS ran straight after `waves`.
+This is 2cc871f6 with QEMU, on another such machine. [The list of earlier figures](runs/earlier-figures.md#streams-at-real-rates) has the runs, in which QEMU's own multifd with TLS ran straight after `waves`.
 The old build was not run on that machine, so the column for it has the figures of earlier machines.
 
 | | before | now | aim | what stands in the way |

@@ -17,7 +17,7 @@ Only the last was built. The others failed on paper.
 | `drain --hall` rewrites the files' `evacuate`, as `return` does | It would give the drain the evacuation's status at once. But the files' halls say which way the links' counters count, the next `survey` would end the drain, and two halls could not be emptied together. |
 | **One row, `Request`, with two ways of having VMs** | Chosen. A request has its members, or the VMs on the hosts that it has out. |
 
-The table is keyed by id, and `Requests.put` and `remove` are its only writers, so an applier of logged rows needs nothing else. `EvacuationScopes` and `HostDrains` are indexes over it.
+The table is keyed by id, and `Requests.put` and `remove` are its only writers, so an applier of logged rows needs nothing else. `EvacuationScopes` and `NamedRequests` are indexes over it.
 A request with a name is listed, steered and reported by itself. `return --drain` was the test of the design: it is a named request with members, and it got
 `drains`, `--pause`, `--end`, a forecast and a report from the drains' code, for about 130 lines. `move --to` and `drain --put-back` can be the same kind of row.
 

@@ -63,7 +63,7 @@ So on these cores the kernel and the cipher alone take about 0.7 at each end, wh
 
 ## The outcome, with QEMU
 
-[Performance](../docs/performance.md#streams-at-real-rates) has the runs. Old and new took turns three times, but only one guest under a lease of 36 Gbps was in every turn.
+[The list of earlier figures](runs/earlier-figures.md#streams-at-real-rates) has the runs. Old and new took turns three times, but only one guest under a lease of 36 Gbps was in every turn.
 
 | | before | now | aim |
 | --- | --- | --- | --- |

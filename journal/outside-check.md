@@ -5,7 +5,8 @@ A seed does not fix the timing, so the proof of a cure is a unit test, and not a
 
 ## What is promised, and what checks it
 
-The ids in the last column are items of `checks/promises`. Those of disks were missing until the scenario `disks`.
+The ids in the last column are items of `checks/promises`. Those marked "real" belong to `checks/real-promises`, which also applies most of the common items to libvirt guests.
+A model that wrote none of the product drew up the list, from the brief and the manual.
 
 | promise | made in | checked from outside by |
 | --- | --- | --- |
@@ -23,9 +24,72 @@ The ids in the last column are items of `checks/promises`. Those of disks were m
 | new and ended guests are noticed | concepts | `found`, `gone` |
 | events, reports, status codes and access | API, commands, security | `events`, `event-*`, `report-*`, `status-codes`, `access`, `revoked` |
 | schedulers recover, and can be replaced | runbook | `recovers`, `one-leader`, `full-disk`, `replaced`, `snapshots` |
-| a disk's content; a seed's exact place after a fault; a full disk; a revert with disks | disks | nothing here |
+| a guest arrives running, paused, shut off or saved, as it was; a still guest never runs on the way | brief, shut-off VMs | real: `state-kept`, `kept-still`, `one-copy` |
+| at most one host can start a shut-off VM, and with its newest data | brief, shut-off VMs | real: `one-start`, `disks-intact` |
+| a shut-off VM is a row of the ledger: it switches over with its group, obeys commands, and keeps its rack from being safe | brief, shut-off VMs | real: `groups`, `obeyed`, `fresh-status`, `reasons`, `event-moves`, `report-moves`, `safe-racks` |
+| no flushed write is lost on RBD, block devices or files, and their bytes keep to the budget | brief, Ceph, block devices | real: `disks-intact`, `budget`, `lowered-budget`, `leases-lapse` |
+| Ceph's rack is safe only once nothing uses it; the guests write on when that cluster is off | brief, Ceph | real: `ceph-rack`, `state-kept` |
+| status shows `RUNS_TWICE` and `STALLED` when they hold, and only then | brief, commands, runbook | `false-alarms`; real: `twin-shown`, `stall-seeding`, `stall-pre-copy` |
+| an owner's start during a switchover fails; a start, stop or edit at any step harms nothing | brief, shut-off VMs | real tries starts, but none met a bar in the runs below. `checks/shut-off-guests` and `checks/idle-guests` aim at each step |
+| belongings go along; a taken name is resolved; no key crosses | brief, belongings | nothing here; `checks/belongings` and `checks/zoo` |
+| clones stay clones; old images go to the trash; `return` leaves disks in the new cluster; a stalled, full or dead cluster | brief, Ceph | nothing here; `checks/ceph` and `checks/disks` |
+| `waves leave`, sleeping guests, iSCSI, the other four troubles, how soon a boot shows | shut-off VMs, commands, promises | nothing here |
+| a sick leader hands over; a flooding client gets 429; a backup restores; old data folders open; every rate and CPU figure | brief, runbook | nothing here; benchmarks, integration tests and `tools/upgrade-check` |
+| a seed's exact place after a fault; a full disk | disks | nothing here |
 | drains' priorities, `--when-empty`, checks after a move, invitations, a restore of every scheduler, OpenStack | commands, deployment, runbook | nothing here |
 | 9,000 VMs in six hours, convergence at scale, 600 moves in a failover | brief | nothing here; they need a whole hall |
+
+## Real guests of every state and storage
+
+**The problem.** The stand-ins of `checks/promises` always run and have no disk content, so no record of clients under faults had a paused, shut-off or saved guest, or an RBD or block disk.
+
+**The choice.** Shut-off stand-ins would have been cheaper to run, but would have left the agent's libvirt and Ceph code out, and the GONE race below was in the agent. So `checks/real-promises` uses the hosts of `checks/ceph`.
+Its witness turns libvirt's files and QEMU's events into the evidence that a lab's hypervisor writes, in which "running" means "surely this host's". The existing items then judge every kind of guest unchanged.
+
+Every run is listed. All guests were emulated. The check had six cores of a 32-core machine, which other work also used. Until `kinds` 5, a stand-in scenario ran on the same six.
+The check was still being written during the first four runs of `kinds`, so those are not repeats of one check. One more attempt was stopped during its set-up, and two never started.
+
+| run | commit | load, at most | result |
+| --- | --- | ---: | --- |
+| `kinds` 1 | b41f9d86 | 248 | **failed** `recovers`, and the judge then crashed. The check allowed a read 3 s, where the manual allows 4. It also found that `waves racks` never listed a store's `own_racks` |
+| `kinds` 2 | b41f9d86 | 219 | **failed** `reasons`: a saved VM was called `GONE`. 33 items passed, but no guest switched over under the faults |
+| `kinds` 3 | b41f9d86 | 206 | **failed** `false-alarms`, for a brief `STALLED`. **Failed** `pause` (1.05 s) and `arrives`, for lack of CPU: most live switchovers were given up at their limit. `under-fire` was unknown |
+| `kinds` 4 | 23889152 | 280 | **failed** ten items. Three runs shared the six cores, 11 switchovers were given up at their limit, and the hall was not empty when the record ended. Nine failures follow from that. `reasons` showed the `GONE` race again. No guest ran twice, and no reading found a disk harmed |
+| `headlines` 1 | b41f9d86 | 247 | **failed**: with the link dead for 100 s during seeding, status stayed green and "On time". `twin-shown` passed |
+| `headlines` 2 | 23889152 | 280 | **failed** `stall-seeding` likewise, and `stall-pre-copy`: `STALLED` came after 66 s, but was red and "Behind the deadline", with 26 minutes to go |
+| `kinds` 5 | c71abc74 | 147 | passed all 35 items, in 517 s, with 6,012 calls, 19 faults and 28 switchovers, of which 15 came before the faults ended |
+| `headlines` 3 | a3be0342 | 134 | **failed** `stall-seeding` and `stall-pre-copy`, after the cures below. Status stayed green and "On time" through both cuts, and in each some VM still waited for its seed. `twin-shown` and `false-alarms` passed. 421 s |
+
+| what the check found in the product | cure |
+| --- | --- |
+| `waves racks` never listed a rack that holds only storage, though the Ceph guide says to wait for it | 328c5137 |
+| a guest that was shut off or saved while its agent listed the host was in neither of the agent's lists, and was called `GONE` for over a minute | 9da8265c |
+| any moment without a forecast was shown as `STALLED`, even while the link was full | 0369ea85 |
+| seeds that got nowhere were never a stall | 73f61dea was meant to cure it, but `headlines` 3 still shows it |
+| a stall was red, where the manual says amber | 3cc48ce8, which no run here has confirmed |
+| the manual says that status shows a boot about a second late. In `kinds` 5 a start or a stop of a libvirt guest showed 2 to 32 s late | none. No item tests it, and it was not measured on an idle machine |
+
+A pass of `kinds` 5 does not prove the cure of the race, since the race needs an owner's stop inside a listing.
+
+Three wrong guesses shaped the workload. The storm's operators cancel so often that no real seed ever finished, so the run now prepares first, and one operator sends each resting VM to the other hall.
+A cordon of the only destination deletes every seed, as the manual says, so nobody cordons. And a storm in which nothing switches over passes nearly every item, so `under-fire` now calls such a run unknown.
+
+## Every scenario at b41f9d86
+
+Each ran once, with a fresh seed, on six cores that it shared with the runs above. The machine's load reached 127 to 280.
+No run put a guest on two hosts, lost a guest or a command, passed a budget, or wrongly called a rack safe.
+
+| scenario and seed | result |
+| --- | --- |
+| `disks` 125965 | **failed** `recovers`: a host was not emptied in 120 s, so 19 items were unknown. Restarted schedulers queued 11 to 18 s for a core in their first 4 s, summed over threads, and status once gave no answer for 48 s. VMs were still landing, so this is put down to lack of CPU. The self-test of `empty-hosts` also failed on the record that was cut short |
+| `distant` 100156 | **failed** `pause`: a guest stood for 15.7 s while one scheduler was rebooted and another cut off. It ran 5.1 s after the last fault, where 5 s are allowed. The rebooted scheduler had run for 1.3 s and queued for 11.7 s, so this too is put down to lack of CPU |
+| `storm` 126557, `crashes` 106281, `drains` 108560, `five` 100349, `steering` 123618, `staged` 119244, `churn` 102436, `racks` 107683, `return` 127396, `defects` 120885, `ruled` 125500, `published` 108133, `targets` 132376, `snapshots` 105284 | passed every item that the checker then had |
+
+The item `false-alarms` was written later, and applied to those records. `RUNS_TWICE` appears in none. `snapshots` fails it with one read of `STALLED`, under a budget of 0, a few seconds after three VMs had landed.
+
+`disks` ran a second time, at a3be0342 with the fresh seed 110395, beside `headlines` 3 and at a load of up to 134. It passed all 54 items. That fits lack of CPU as the cause of the first failure, and does not prove it.
+
+## The scenario `disks`
 
 The first two runs of `disks`, at a5b7a042, found four faults. None harmed a guest or a disk, and all are fixed.
 

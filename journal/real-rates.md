@@ -72,4 +72,4 @@ And these were found on the way:
   and grow with commits, as the gate's window does.
 - While admission is held the dispatcher still takes units off its queue, and a lab's progress line counted all 99 as moving.
 - A QEMU that has caught up looks for dirty pages without rest, which under KVM holds its global lock. A threshold of 0
-  between polls would stop the looks, though not the spin. It was not tried.
+  between polls would stop the looks, though not the spin. It was [built later](kvm.md#the-dirty-log).

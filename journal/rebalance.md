@@ -27,7 +27,7 @@ Exchanges and stages were added together, so neither's own gain is known. Single
 
 ## Where it misses
 
-Seeds 101 to 106 were not used in development. [The manual](../docs/performance.md#dry-runs-and-rebalancing) has their figures.
+Seeds 101 to 106 were not used in development. [The list of earlier figures](runs/earlier-figures.md#dry-runs-and-rebalancing) has their figures.
 
 - Where each host's VMs are mostly of one flavour, two halls of six moved 1.34 and 1.35 times the bound. The bound does not know that such hosts must both give and take, and how loose it is there is not known.
   To add what a host must take in after shedding for its vCPUs did not raise it.

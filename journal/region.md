@@ -52,7 +52,7 @@ VM that loses its place is given another, as when a tenant takes it.
 | In a small run on crowded cores, the links stood idle for minutes | Slow commits shrank the admission window to eight, and rolling drains held all eight | Moves of another kind or a lower priority no longer count against a unit | the links filled |
 | The benchmark leased half of each budget | Its counters missed migration's bytes. The first guess, that they only had to move, was wrong | They count a full budget | see below |
 
-The first whole run is in [the manual](../docs/performance.md#a-region). Its decision thread was about 40% busy: a third of that
+The first whole run is in [the list of earlier figures](runs/earlier-figures.md#a-region). Its decision thread was about 40% busy: a third of that
 checked listings, a fifth steered, and a seventh served reads. Young collections took 12 ms at the median and 81 at the 99th percentile.
 At a tenth of the size, on three crowded cores, a killed leader cost 2.6 s of link time and one frozen for 5 s cost 8.2. A scheduler on
 an empty disk had all its agents after 48 s, and none of 159 commands was lost.

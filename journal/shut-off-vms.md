@@ -110,8 +110,6 @@ Seed 93000090 showed that a group left at once when an owner undefined its shut-
 
 ### Left open
 
-- Seed 93000395 of `bench/faults --cold`: the destination is declared off after the commit, the owner undefines the source, and the commit is reverted with no copy left. The destination that returns
-  cannot tell that revert from one that gave the guest back, so it bars the only definition, which stays barred. The attempt would have to tell it that its source has nothing.
 - A VM that is shut off during a live migration's switchover, while its destination's agent is away, is in doubt as before. The simulator is more lenient there than libvirt.
 - Shut-off VMs are not spread by the memory that they would need, so their owners can overfill one host by starting them all.
 

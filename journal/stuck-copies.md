@@ -17,7 +17,7 @@ once, and 40 s to recover. That is just under the dispatcher's 45 s, which now o
 
 Counting any delivered byte was a mistake. The path that passes only handshakes also passes one small frame on each new connection, once a
 trickle has made frames small. Each restored the whole rate, and the copy still stood after 66 s. So a delivery must now be half a second of the
-trickle, or of a smaller lease, within 5 s (`DeliveryTest`).
+trickle, or of a smaller lease, within 5 s (`DeliveryWatchTest`).
 
 The layer is named from what else the source reports: stalled lanes, or a buffer that fills, or neither. A hung hypervisor counts as a
 failure of its guest, and at the destination of that host too. A path does not, since one cut would close every host behind it.

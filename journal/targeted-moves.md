@@ -48,7 +48,7 @@ and hands over the VMs' shared rows. Another thread gives them their goals (`Sup
 The way back is taken to last as long as the way out. In five simulated drains the number of moves was exact, and the time within 20%.
 
 The cost is a second place that works out a drain's goals. It knows groups, windows, closed hosts, exclusions and disks, but not the other open requests, nor a group's mates' windows within a hall.
-[The manual](../docs/performance.md#dry-runs-and-rebalancing) has the times. A drain of a whole hall misses the second, since the planner needs about 0.15 ms for each move.
+[The list of earlier figures](runs/earlier-figures.md#dry-runs-and-rebalancing) has the times. A drain of a whole hall misses the second, since the planner needs about 0.15 ms for each move.
 
 ## What the random logs and the fault trials found
 

@@ -37,7 +37,7 @@ The pairs of changes in the second and last rows were not measured apart.
 - **A socket of 2 MiB from the source's QEMU**, by `net.core.wmem_default`, gave 34.3 Gbps against 36.3, and the same CPU, with four guests and no budget. It had three pumps a stream.
   The reader sleeps 5,000 to 8,000 times a GiB, so this had seemed the largest gain. Passing QEMU such a socket was therefore not built.
 
-[Performance](../docs/performance.md#streams-at-real-rates) has the outcome, beside the build before.
+[The list of earlier figures](runs/earlier-figures.md#streams-at-real-rates) has the outcome, beside the build before.
 
 ## What is missed
 

@@ -36,6 +36,8 @@ class Recorder:
 
 
 class Cluster:
+    call_limit_s = CALL_LIMIT_S
+
     def __init__(self, waves, out, recorder, hall):
         self.waves, self.out, self.recorder, self.hall = waves, out, recorder, hall
         self.lab, self.site = out / "lab", out / "site"
@@ -103,7 +105,8 @@ class Cluster:
         `wire` is sent in place of a request that would be too long to record whole.
         """
         headers = {"Content-Type": "application/json", **({"Authorization": f"Bearer {token}"} if token else {})}
-        connection = http.client.HTTPSConnection(self.apis[replica], timeout=CALL_LIMIT_S, context=self.contexts[who])
+        connection = http.client.HTTPSConnection(self.apis[replica], timeout=self.call_limit_s,
+                                                 context=self.contexts[who])
         sent, leader = time.time(), None
         try:
             text = json.dumps(wire or request) if request else None

@@ -8,7 +8,7 @@ WITHIN_S = 1800
 HOST_GIB = 8
 STREAM_GBPS = 10
 GBPS = 1e9 / 8
-LINK_GBPS = {"north": 10, "south": 5, "a-core": 6, "core-b": 5, "core-c": 5}
+LINK_GBPS = {"north": 10, "south": 5, "a-core": 6, "core-b": 5, "core-c": 5, "only": 0.5}
 HALL_OF = {f"{side}-{n}": f"hall-{side}" for side in "abc" for n in (1, 2, 3)}
 # Most scenarios have only these of them.
 LINKS = {"north": (SOURCE, TARGET), "south": (SOURCE, TARGET)}
@@ -120,6 +120,9 @@ class Hall(NamedTuple):
         """The VMs that a command on this one acts on."""
         group = self.vms[vm].group
         return [name for name, other in self.vms.items() if other.group == group] if group else [vm]
+
+    def racks_to_empty(self):
+        return {RACK_OF[host] for host in self.hosts if HALL_OF[host] == SOURCE}
 
     def without(self, *names):
         return self._replace(vms={name: vm for name, vm in self.vms.items() if name not in names},

@@ -3,6 +3,7 @@ import bisect
 import itertools
 import json
 import math
+import pickle
 from collections import defaultdict
 from functools import cached_property
 from typing import NamedTuple
@@ -82,6 +83,10 @@ class History:
     def __init__(self, raw, scenario):
         self.raw, self.scenario, self.hall, self.vms = raw, scenario, scenario.hall, scenario.hall.vms
         self.zero = min(line["sent"] for line in raw["record"] if "sent" in line)
+
+    @cached_property
+    def pickled(self):
+        return pickle.dumps(self.raw)
 
     def when(self, at):
         """A time for a finding, with what the machine was suffering then."""

@@ -31,6 +31,7 @@ class Scenario(NamedTuple):
     round_trip_ms: int = 0
     on_resume: str = ""
     spans_machines: bool = False
+    cluster: type = Cluster
 
 
 def watch_machine(recorder, over):
@@ -145,7 +146,8 @@ class Night:
         request = caller.command(clients.pause(False))["request"]
         caller.send({"id": request["id"], "cordon": {"host": "a-1", "cordoned": True}}, [], reused=True)
         self.operator.evacuate()
-        wait_until(lambda: self.idle() and len(self.status()["racks"]["safe"]) == 2, SETTLE_LIMIT_S)
+        racks = len(cluster.hall.racks_to_empty())
+        wait_until(lambda: self.idle() and len(self.status()["racks"]["safe"]) == racks, SETTLE_LIMIT_S)
         self.look("emptied")
         if self.idle():
             lost = self.status()["vms"]["lost"]
@@ -165,7 +167,7 @@ def run(waves, out, scenario, seed):
         scenario.hall.write(out / "site", scenario.lab_faults(seed))
     recorder = Recorder(out / "record.jsonl")
     recorder.add("scenario", name=scenario.name, seed=seed)
-    cluster, over = Cluster(waves, out, recorder, scenario.hall), threading.Event()
+    cluster, over = scenario.cluster(waves, out, recorder, scenario.hall), threading.Event()
     threading.Thread(target=watch_machine, args=(recorder, over), daemon=True).start()
     if scenario.on_resume:
         cluster.run_on_resume(scenario.on_resume)

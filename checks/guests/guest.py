@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Callable, Iterable, NamedTuple
 from xml.etree import ElementTree
 
+from .accelerator import uses_kvm
 from .hosts import IMAGES, Fault, Host, must, run, until
 
 if TYPE_CHECKING:
@@ -207,12 +208,13 @@ class Guest:
         return self
 
     def xml(self) -> str:
-        return self.zoo.scratch(f"""<domain type='qemu'><name>{self.name}</name><uuid>{self.uuid}</uuid>
+        sort, features = ("kvm", "") if uses_kvm() else ("qemu", "<tcg><tb-cache unit='MiB'>16</tb-cache></tcg>")
+        return self.zoo.scratch(f"""<domain type='{sort}'><name>{self.name}</name><uuid>{self.uuid}</uuid>
           <title>The {self.name} guest</title><description>Ask its owner first.</description>
           <metadata><z:owner xmlns:z='urn:zoo' ticket='{self.uuid[:8]}'>team 7</z:owner></metadata>
           <memory unit='MiB'>{self.mib()}</memory>{self.more}
           <os><type arch='x86_64' machine='{"q35" if self.marker else "pc"}'>hvm</type>{self.os}</os>
-          <features><acpi/><tcg><tb-cache unit='MiB'>16</tb-cache></tcg></features>
+          <features><acpi/>{features}</features>
           <devices><controller type='usb' model='none'/><memballoon model='none'/>{self.devices}</devices>
         </domain>""".encode())
 

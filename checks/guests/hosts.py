@@ -19,6 +19,8 @@ import uuid
 from pathlib import Path
 from typing import IO, Callable, Iterable
 
+from .accelerator import uses_kvm
+
 WAVES = str(Path(__file__).resolve().parents[2] / "waves")
 IMAGES = "/var/lib/libvirt/images"
 NOBODY = 65534
@@ -29,8 +31,9 @@ set -e
 home=$1
 umount -l /sys; mount -t sysfs -o ro sysfs /sys
 ip link set lo up
-mkdir -p $home/dev; mount -t tmpfs -o mode=755 tmpfs $home/dev  # A /dev of its own, with no KVM.
+mkdir -p $home/dev; mount -t tmpfs -o mode=755 tmpfs $home/dev  # A /dev of its own, with KVM only if guests use it.
 cp -a /dev/{null,zero,full,random,urandom,tty,fd,stdin,stdout,stderr} $home/dev
+if [[ $WAVES_LAB_KVM == 1 ]]; then cp -a /dev/kvm $home/dev; chown libvirt-qemu $home/dev/kvm; fi
 mkdir -p $home/dev/{net,pts}; mkdir -m 1777 $home/dev/shm
 cp -a /dev/net/tun $home/dev/net; umount -l /dev; mount --move $home/dev /dev
 mount -t devpts -o newinstance,ptmxmode=666,gid=5,mode=620 devpts /dev/pts; mknod -m 666 /dev/ptmx c 5 2
@@ -195,7 +198,8 @@ class Hall:
     def __init__(self, hosts: Iterable[str], schedulers: int = 1) -> None:
         if os.geteuid() != 0:
             raise Fault("it needs root, for namespaces with several users")
-        os.environ["WAVES_ALLOW_EMULATION"] = "1"
+        # Under KVM the agents get no waiver, so they would refuse a guest that was emulated after all.
+        os.environ["WAVES_ALLOW_EMULATION"] = "0" if uses_kvm() else "1"
         self.dir = tempfile.mkdtemp(prefix="zoo")
         self.shared, self.site, self.cluster = (f"{self.dir}/{name}" for name in ("shared", "site", "cluster.json"))
         self.ip = f"127.{random.randint(20, 250)}.{random.randint(1, 250)}.1"

@@ -102,10 +102,12 @@ class Trial(ABC):
 
 
 def main(about: str | None, make: Callable[[Zoo, int, str, str, str], Trial], kinds: Sequence[str],
-         steps: Sequence[str], faults: Sequence[str], is_fair: Callable[[str, str], bool]) -> NoReturn:
-    """`is_fair` says whether a guest must survive a fault at a step."""
+         steps: Sequence[str], faults: Sequence[str], is_fair: Callable[[str, str], bool],
+         on_request: Sequence[str] = ()) -> NoReturn:
+    """`is_fair` says whether a guest must survive a fault at a step. Only --kind chooses a kind `on_request`."""
     parser = argparse.ArgumentParser(description=about, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--kind", action="append", choices=kinds, help="default: all, in turn")
+    parser.add_argument("--kind", action="append", choices=[*kinds, *on_request],
+                        help=f"default, in turn: {', '.join(kinds)}")
     parser.add_argument("--step", action="append", choices=steps, help="default: all")
     parser.add_argument("--fault", action="append", choices=faults, help="default: all")
     parser.add_argument("--trials", type=int, help="draw so many; default: every fault at every step")

@@ -4,7 +4,7 @@
 
 **Cause.** A return names no hosts, so both `Dropouts` and status took every VM for its own. Status had always done so while that VM was away, and the fix made it last.
 
-**Fix.** `Dropouts` counts only a return's own VMs, so it no longer lasts. Status now counts only those too, in `Errand`, unless an `evacuate` has added hosts to the return.
+**Fix.** `Dropouts` counts only a return's own VMs, so it no longer lasts. Status now counts only those too, in `EvacuationProgress`, unless an `evacuate` has added hosts to the return.
 
 **Tests.** `TrueStatusTest.aPunctualReturnIsNotLateOnceALaterMoveIsUndone` and `norWhileThatVmIsAway`.
 

@@ -15,7 +15,7 @@ Listings name the withheld definitions, and status says where to start such a gu
 The leader's word now only gives autostart back to a guest that somebody has started. It waits for a log entry of that leader's term,
 and until every other host has answered or is declared off.
 
-**Tests.** `LibvirtDriverIT.aSourceThatRebootsInASwitchoverLeavesTheStartToItsOperator`, and `BelongingTest`'s
+**Tests.** `LibvirtDriverIT.aSourceThatRebootsInASwitchoverLeavesTheStartToItsOperator`, and `AutostartRightTest`'s
 `aHostThatCannotListItsGuestsMayHoldItUntilItIsDeclaredOff` and `aLeaderAnswersOnlyOnceItHasShownThatItStillLeads`.
 
 **Cost.** A guest whose host boots while its autostart is off [waits for an operator](power-cut-strands-autostart-guest.md). One silent

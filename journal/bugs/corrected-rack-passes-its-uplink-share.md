@@ -5,7 +5,7 @@ share of 2.1.
 
 **Cause.** A move kept the racks that its hosts had at admission, in the book of leases and in the dispatcher.
 
-**Fix.** Each change of the inventory moves what a lease holds to its hosts' present racks. `Flight` and `Migration`
+**Fix.** Each change of the inventory moves what a lease holds to its hosts' present racks. `LeaderAttempt` and `Migration`
 take the present hosts.
 
 **Test.** `LeasesTest.aMoveCountsAgainstItsHostsRackAsTheFilesNowHaveIt`.

@@ -6,7 +6,7 @@
 
 **Fix.** The leader remembers it, and expects a throttle only where the limit allows QEMU's least, 1%.
 
-**Test.** `FlightTest.aCopyAfterAThrottledOneIsReadyForAThrottleIfItsLimitAllowsOne`, and
+**Test.** `LeaderAttemptTest.aCopyAfterAThrottledOneIsReadyForAThrottleIfItsLimitAllowsOne`, and
 `QemuDriverIT.throttlesOnlyACopyThatExpectedItAndSaysByHowMuch`.
 
 **Cost.** A new leader has forgotten, so a need that it does not foresee costs one more attempt.

@@ -11,7 +11,7 @@ compared Nova's host with the guest's, except under a booking.
 
 **Shared storage.** An offer that an attempt held still waited for an operator if its guest no longer ran at the source, since only the lost log knew of the commit.
 But the commit need not be known. A guest that runs at the destination, on the same disks, has outdated the source's memory however it came there. So the agent marks such an offer,
-and the driver asks the destination. If the guest runs there, it drops the stopped copy and lets Nova record the landing. `checks/nova forgotten-offer` and `OffersTest` show it.
+and the driver asks the destination. If the guest runs there, it drops the stopped copy and lets Nova record the landing. `checks/nova forgotten-offer` and `HostOffersTest` show it.
 
 **Still open.** That proof fails with local disks. What is left on the hosts is the same after a commit as after an abort and a boot by hand at the destination, and Nova
 would delete the source's disks. It also fails if the guest runs nowhere. An operator must then mark the offer, and the manual's steps were tried.

@@ -2,7 +2,7 @@
 
 **Found by** a model-run test of the ledger. Once event 1 was lost, a new reader got no `DRAIN` or `HOST_OUT`, and took a drained host to be in service.
 
-**Cause.** `EventRecords.sum` had only the VMs, blocks and safe racks.
+**Cause.** `EventEntries.sum` had only the VMs, blocks and safe racks.
 
 **Fix.** It also reads open drains, their hosts and pauses, open attempts and failed checks from the ledger. No format changes.
 

@@ -8,6 +8,6 @@
 first line of status and a plan's report all take it from there. A plan with nothing to move no longer says that the
 hall is empty.
 
-**Test.** `NightReportTest.theVerdictIsNotGoodWhileTheHallMayHoldGuestsThatNothingMoves`.
+**Test.** `EvacuationReportTest.theVerdictIsNotGoodWhileTheHallMayHoldGuestsThatNothingMoves`.
 
 **Cost.** A hall that has been powered off is amber until its hosts are declared off.

@@ -6,7 +6,7 @@
 
 **Fix.** They are among the [doubts about the hall](green-with-stray-guest.md), and `survey` names them as a problem.
 
-**Test.** `NightReportTest.theVerdictIsNotGoodWhileTheHallMayHoldGuestsThatNothingMoves`, and
+**Test.** `EvacuationReportTest.theVerdictIsNotGoodWhileTheHallMayHoldGuestsThatNothingMoves`, and
 `PageIT.aRackListsTheVmThatCameBackToItAndNamesKeepTheirSpaces`.
 
 **Cost.** None.

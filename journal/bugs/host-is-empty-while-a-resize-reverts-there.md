@@ -6,4 +6,4 @@
 
 **Fix.** Such a migration needs its source for as long as it holds room there. If Nova leaks that room, the operator must delete it.
 
-**Test.** `VacanciesTest.roomThatIsHeldForNothingDoesNotCountButAnUnconfirmedResizeDoes`.
+**Test.** `VacancyProofsTest.roomThatIsHeldForNothingDoesNotCountButAnUnconfirmedResizeDoes`.

@@ -6,4 +6,4 @@
 
 **Fix.** `Vacancies` reads the host's allocations, which every kind of arrival claims first. [The design](../nova-late-orders.md) has the cost.
 
-**Test.** `VacanciesTest.aServerOnItsWayCountsThoughNovaNamesAnotherHost`.
+**Test.** `VacancyProofsTest.aServerOnItsWayCountsThoughNovaNamesAnotherHost`.

@@ -6,4 +6,4 @@
 
 **Fix.** They count unless the operator has also declared the host off.
 
-**Test.** `VacanciesTest.aServerThatNovaWouldBootAgainCountsUnlessItsHostIsOff`.
+**Test.** `VacancyProofsTest.aServerThatNovaWouldBootAgainCountsUnlessItsHostIsOff`.

@@ -6,4 +6,4 @@
 
 **Fix.** `CloudWitness` says unknown unless this leader has an answer of the last 15 s. [The design](../nova-late-orders.md) has the cost.
 
-**Test.** `BookingsTest.aRackIsSafeOnlyWhileTheControlPlaneSaysSo`, and `VacanciesTest`.
+**Test.** `BookingsTest.aRackIsSafeOnlyWhileTheControlPlaneSaysSo`, and `VacancyProofsTest`.

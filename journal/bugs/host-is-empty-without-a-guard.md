@@ -12,6 +12,6 @@ That left forced and late moves, and on a real cloud a forced one landed on a ho
 takes it off when it gives the host back. A host that no request empties gets no mark, so it is not called empty. One that is enabled within seconds of that write may be disabled again.
 `checks/nova forced-move` checks both the refusal and the administrator's freedom afterwards. Its first version passed on the old code, as the drain moved the guest on.
 
-**Tests.** `checks/nova disabled-claim`, which failed before, and `VacanciesTest.aHostWithAnOldDriverIsEmptyOnlyWhileItIsOff`.
+**Tests.** `checks/nova disabled-claim`, which failed before, and `VacancyProofsTest.aHostWithAnOldDriverIsEmptyOnlyWhileItIsOff`.
 
 **Cost.** A build whose only host is disabled before its claim fails. Each look at an empty host takes one more request.

@@ -3,7 +3,7 @@
 Found by a model-run check of the record of a night. A destination ran its guest for 4 s, unheard, and lost power. The
 command that status offered then started the source's copy, over disks that had moved on.
 
-**Cause.** `HostRecords.powerOff` reverted every commit to that host, and so took "not heard to have run" for "did not
+**Cause.** `HostEntries.powerOff` reverted every commit to that host, and so took "not heard to have run" for "did not
 run".
 
 **Fix.** The commit stands, and the VM is in doubt until `resolve VM`, or until its source's copy is ended. See [copies

@@ -17,7 +17,7 @@ and belongs here. At first the agent also started the guest on that word, which 
 Checking the welcome's list of guests was the smaller fix, and was not built: it is as old as the agent, and does not
 cover [the runbook's case](runbook-reboot-leaves-autostart-at-source.md).
 
-Tests: `BelongingTest`, `WithheldAutostartsTest`, and `LibvirtDriverIT`'s
+Tests: `AutostartRightTest`, `WithheldAutostartsTest`, and `LibvirtDriverIT`'s
 `aSourceThatRebootsInASwitchoverLeavesTheStartToItsOperator` and `hostsThatRebootAfterTheLandingStillSettle`.
 
 Cost: a new message, `Belongs`, and none in the log.

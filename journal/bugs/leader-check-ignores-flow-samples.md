@@ -7,6 +7,6 @@ refused.
 
 **Fix.** `Preview` applies them itself, for both, and after it has added the guests that the files lack.
 
-**Test.** `SteeringIT.itCountsChatterThatOnlyFlowSamplesShow`.
+**Test.** `CommandRoutesIT.itCountsChatterThatOnlyFlowSamplesShow`.
 
 **Cost.** One more read in the check, where there are samples.

@@ -8,6 +8,6 @@
 
 **Fix.** Both forms are read. [Three more regressions](slow-system-disk-keeps-a-uefi-guest-from-moving.md) were mended with it.
 
-**Test.** `DescriptionTest.thatOfAnEarlierAgentIsRead`.
+**Test.** `QemuDescriptionTest.thatOfAnEarlierAgentIsRead`.
 
 **Cost.** The reader keeps a form that no release sends.

@@ -7,6 +7,6 @@
 **Fix.** The files follow the description as a second JSON value (`Postscript`), which the older agent does not read. Raising the stream's
 format would have made every move wait for both agents.
 
-**Test.** `DescriptionTest`.
+**Test.** `QemuDescriptionTest`.
 
 **Cost.** An older destination takes such a guest without that check, as it always did.

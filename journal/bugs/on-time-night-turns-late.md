@@ -5,7 +5,7 @@ emptied in time.
 
 **Cause.** The last switchover in any direction was held against the deadline.
 
-**Fix.** `Errand` judges only moves out of the hall, and after `--rack` or `--host` only those from these hosts.
+**Fix.** `EvacuationProgress` judges only moves out of the hall, and after `--rack` or `--host` only those from these hosts.
 
 **Test.** `TrueStatusTest.aMoveBackAfterTheDeadlineDoesNotMakeTheNightLate`.
 

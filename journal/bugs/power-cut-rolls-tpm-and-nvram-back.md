@@ -5,7 +5,7 @@
 **Cause.** [The rule for lost guests](power-cut-rolls-moved-disk-back.md) took a move with no disks to leave nothing behind.
 
 **Fix.** An agent lists whether a guest has an NVRAM, a TPM's state or persistent memory that is not known to be shared. The attempt records that in the log,
-and it counts as moving disks do (`Flight.movesStoredData`). The QEMU driver says so of every guest that has such a part.
+and it counts as moving disks do (`LeaderAttempt.movesStoredData`). The QEMU driver says so of every guest that has such a part.
 
 **Test.** `DoubtTest.aGuestThatIsLostAfterItsResumeStaysWithItsNewestNvram`.
 

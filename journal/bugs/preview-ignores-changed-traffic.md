@@ -9,6 +9,6 @@ the new files' traffic.
 
 **Fix.** The API also gives the samples with their weights, and a preview makes the same blend with its own files.
 
-**Test.** `SteeringIT.aPreviewWeighsTheTrafficOfItsOwnFilesAgainstTheSamples`.
+**Test.** `CommandRoutesIT.aPreviewWeighsTheTrafficOfItsOwnFilesAgainstTheSamples`.
 
 **Cost.** `GET /v1/traffic` gains `samples`, which about doubles its size.

@@ -68,3 +68,19 @@ Both had been left open for fear of turning true figures into bounds. That cost 
 
 The tests are `TrueReportTest.norDoTwoThatAreEquallyLate` and `CostRecordTest.aShortLeapThatNoOtherClockSawDoesNotCount`, which was an expected failure.
 A leap of under 0.1 s that no other clock sees still counts, as does one of under 1.5 s under an agent of an earlier release.
+
+## A leap behind a late report
+
+Night 98000417 of a19c144f gave a pause of 93 ms for 20, unflagged. The source's clock leapt by 7 s in the pause. The first report that the leader answered after that had been held up for 73 ms by a cut.
+The source takes a leap to be what its own span exceeds the leader's by, so the delay hid as much of the leap, and that part stayed in the pause.
+
+If that report and its answer spend over 50 ms in transit, the stretch of the pause in which the leap fell is now left out whole, and the figure is flagged as a lower bound. Only a pause with a leap is affected.
+The test is `CostRecordTest.aLateReportLeavesNoPartOfALeapInThePause`, which logged 202 ms for 0.5 before.
+
+## Two leaps and a grant that names an old report
+
+Night 99000251 of 6c667f74 gave a pause of 32.3 s for 12.7, unflagged. The source was frozen, and its clock and the leader's both leapt. The first grant after the freeze still named the report from before it.
+The source counted the leader's gaps against that grant's span, which was empty, so the next grant seemed to bear its own leap out.
+
+Such a grant is now ignored. The test is `SlowdownMeterTest.aGrantThatNamesAnOldReportDoesNotHideTheLeadersLeap`.
+A gap between a new report's arrival and the first grant that names it is still counted against the span before that report. No trial has shown that.

@@ -7,6 +7,6 @@ with 0.
 
 **Fix.** It has the empty racks list their guests afresh, and shares `HostStatus.overdue` with `survey`.
 
-**Test.** `SteeringIT.aReturnWaitsForAnOriginalHostWhoseHypervisorHangs`.
+**Test.** `CommandRoutesIT.aReturnWaitsForAnOriginalHostWhoseHypervisorHangs`.
 
 **Cost.** `return` waits for those listings, as `racks` does.

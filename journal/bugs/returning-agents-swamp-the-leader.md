@@ -10,4 +10,4 @@ ones until its thread had posted its backlog, so the returning agents were refus
 **Fix.** Each host has an `Inbox` with its own room, which the loop empties in one go. A report of a move takes its host's inbox past those of idle hosts, which
 get at least a third of each turn. [The runs](../region-overload.md#a-host-has-its-own-inbox) have the figures and the cost.
 
-**Tests.** `AgentLinesTest.aMovingHostPassesIdleOnesThatWaitForTheLoop`, and `LoopTest`.
+**Tests.** `AgentLinesTest.aMovingHostPassesIdleOnesThatWaitForTheLoop`, and `DecisionLoopTest`.

@@ -5,7 +5,7 @@ The guest then ran in the hall for good, and the night ended without it. So did 
 
 **Cause.** `evacuate` asks for the VMs that the log has on its hosts. A boot or new files take a VM into the scope later, but a revert or a ruling did not.
 
-**Fix.** Both now do (`MoveRecords.followScope`). A cancel that was given meanwhile holds.
+**Fix.** Both now do (`AttemptEntries.followScope`). A cancel that was given meanwhile holds.
 
 **Tests.** The first four of `LateOutcomesTest`.
 

@@ -32,6 +32,6 @@ fitting, or none would ever fit from files or under bare QEMU.
 
 - **A start that fails,** which `SeedsFollowThePlanTest.aHallDoesNotFitIfItsOnlyDestinationWillNotStartAGuest` shows. Under bare QEMU the start program chooses the binary, the devices and the paths,
   so a source's paths and ports prove nothing about a destination's. Only running that program would tell. It takes the guest's memory and may plug ports or attach volumes, and a survey promises to change nothing. This was weighed, and not built.
-- **A network card's offloads.** They depend on the destination kernel's tap device, which only a privileged process can ask. The failed load is now reported with QEMU's cause.
+- **A network card's offloads,** other than [the UDP offloads of a tap device](card-offloads-fail-in-the-downtime.md). The failed load is reported with QEMU's cause.
 - **Re-enlightenment with no set TSC frequency** fails the load only if the guest has turned it on, which the definition does not show.
 - **A fixed console port in libvirt's automatic range** can be taken by a guest that arrives first. One that is taken at the survey is found.

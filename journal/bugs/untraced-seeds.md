@@ -496,8 +496,58 @@ The cost is that a pause also holds a group that really was found split, from a 
 | cached 93000246 | the product's | A throttled guest's hypervisor died while its agent was frozen, and the throttle was counted until the agent woke. That stretch is now left out, and the figure is a lower bound. Fixed. |
 | disks 93000281 | the product's | A source's clock leapt in a pause while the leader was frozen. The leader reported the longest that the pause could have been, 2.0 s, as if it had timed it. It is now unknown. Fixed. |
 | cold 93000090 | the product's | A group left at once without a shut-off member that had been undefined. It now waits as for a member that has stopped. Fixed. |
-| cold 93000395 | the product's | A shut-off VM's destination was declared off after the commit, and its owner undefined it at the source. The destination came back and barred the only definition. No data is lost. [Open](../shut-off-vms.md#left-open). |
-| cold 93000420 | the audit and the product disagree | A host with a shut-off VM was declared off, so that VM was lost, and the racks of its store were called safe, as they are for a running guest that dies with its host. The audit counts the disk as still served. Neither was changed. |
-| cloud 93000036 | probably the product's known limit | Tenants booted a group's members in three halls, and the group stayed split for 187 s against a limit of 150, while the start time had not come and bookings were renewed. Not traced further. |
-| mixed 93000298 | probably the audit's | A tenant booted a dead guest in the other hall, and a later `return` took it to its own hall. The audit knows of no move that the return could undo. Not replaced, as for mixed 88100357. |
-| mixed 93000383 | not known | A mate was booted in another hall just as all moves were cancelled, and the guest began to follow it. Not traced further. |
+| cold 93000395 | the product's | [A returning destination barred a shut-off VM's only definition](only-definition-stays-barred.md). Fixed. |
+| cold 93000420 | the product's | [A store's racks were called safe under a shut-off VM whose host was declared off](lost-shut-off-vm-leaves-its-store-safe.md). Fixed. |
+| cloud 93000036 | the product's known limit | A tenant booted a member in a third hall, and the operator then tightened its limits to 120 ms and a throttle of 66%, at which it did not converge. Status called it blocked, with the remedy. The audit counts the retries between the blocks. [Open](found-split-group-has-a-member-that-cannot-move.md). |
+| mixed 93000298 | the audit's | A `return` had asked for a guest, and was cancelled before the guest was home. Files then named two target halls, and the next `return` took it home. The audit allows a return to finish the one before only if it is from one hall. To allow more would widen an excuse, so the check stands and such a trial still fails. |
+| mixed 93000383 | the product's | [A group followed a booted member for a drain that had been cancelled](group-follows-a-boot-under-a-cancelled-drain.md). Fixed. |
+
+The last five were traced on a build of 6fdf9746. Only cold 93000420 still fails at b41f9d86, where the others take another course.
+
+## The search at b41f9d86
+
+It ran all nine kinds of the seeds from 97,000,001, with the shadow ledger on. It was to have 10,008 trials, but was stopped after 165 minutes of CPU on a crowded machine,
+and **its trials were not counted**. Five had failed. None had two copies or a lost guest.
+
+| trial | whose fault | cause |
+| --- | --- | --- |
+| disks 97000009 | the product's | [Files that dropped a host of a doubted move blocked its VM for good](forgotten-doubt-keeps-a-seed-for-good.md). Fixed. |
+| cold 97000156 | the product's | [A store's racks were called safe under a shut-off VM whose host was declared off](lost-shut-off-vm-leaves-its-store-safe.md), as in cold 93000420. Fixed. |
+| cached 97000113 | the product's limit | [A reverted member's disks and memory took longer to copy again than the group may be split](reverted-member-reseeds-past-split-limit.md). Open. |
+| cold 97000741 | the audit's | A shut-off VM's host was declared off and came back, and the owner started the VM 0.13 s before a read. Status still had it as gone, and moved it 0.14 s later. The audit allows for the host's first listing only while the VM is still shut off. To allow more would widen an excuse, so the check stands. The reason that status gave, that the VM was deleted or left, was false, and is mended. |
+| targets 97000281 | the audit's | A guest died on a drained host and was booted in the drain's target hall, which the product counts as that drain's move. An acknowledged `move --back` undid it, and outlasted a change of halls, as any such request does. The audit lets a move back outlast that change only if it undoes a live migration. The check stands, for the same reason. |
+
+## The search at a19c144f
+
+It ran all nine kinds of the seeds from 98,000,001, with the shadow ledger on, after the fixes above. **11 of 6,300 trials failed.** None had two copies or a lost guest.
+
+| trial | whose fault | cause |
+| --- | --- | --- |
+| cold 98000076, 98000240 | the product's | [Files that dropped a dead host gave up the disks of its shut-off VMs](lost-shut-off-vm-leaves-its-store-safe.md). Fixed. 200 cold trials from 98,500,001 then passed. |
+| targets 98000082 | probably the trial's | The run was taken to be over while a rolling drain still had hosts to empty. The events were then compared with the hypervisors while a guest was stopped for its switchover, and so ran nowhere. Why the run ended was not traced, and nothing was changed. |
+| cold 98000440 | the product's | [The leader threw an exception when files dropped the destination of a seed](dropped-seed-host-crashes-the-leader.md). Fixed. |
+| cold 98000462 | the product's | [Files that restored a dead host could put its shut-off VM on a wrong one](wrong-row-displaces-a-stranded-vm.md). The stray copy was the VM's only definition, and did not run. Fixed. |
+| cold 98000642 | probably the product's | A rack was called safe while its store served a disk, as in cold 98000076 and 98000240. It passes at 805c0741, which has their fix, and was not traced. |
+| night 98000417 | the product's | [A late report hid 73 ms of a leap of the source's clock](report-figure-is-off-after-faults.md#a-leap-behind-a-late-report). Fixed. |
+| night 98000380 | the product's | Files listed a host that had been declared off, with a dead member on it. The ledger took the group for split, and a split group's window never closes, so a mate switched over 0.6 s after its `not_after`. A pause asks whether agents have seen the split, and a window does not. Open: the ledger, the planner and the dispatcher must change together. |
+| mixed 98000175, 98000417 | the audit's | A `move --back` keeps the windows of the move that it undoes. The audit looks for that move only in the present evacuation, so after a change of halls it counts from the wrong start. Printing its clocks confirmed that for the two mixed trials. |
+| mixed 98000641 | the audit's | A drain took one member across, and the named member followed after the drain was paused. An acknowledged `move --back` of that member undid the drain's move, and outlasted a change of halls. The audit allows that only if the drain may have asked for the named member's own move. |
+
+## The search at 6c667f74
+
+It ran all nine kinds of the 420 seeds from 99,000,001, with the shadow ledger on. **12 of 3,780 trials failed.** None had two copies or a lost guest, and the shadow agreed after every entry.
+The five that were run again at a19c144f fail there too. No check was changed, since each change would have accepted more.
+
+| trial | whose fault | cause |
+| --- | --- | --- |
+| night 99000251 | the product's | [Two leaps bore each other out](report-figure-is-off-after-faults.md#two-leaps-and-a-grant-that-names-an-old-report), and a pause of 12.7 s was given as 32.3. Fixed. |
+| targets 99000006 | the product's | A rebalance had yet to move a member when a later drain took its group to another hall. The rebalance's move stood, and took all six members back. Open: ending that move breaks the rule that only a command ends a request, which `RandomRequestsTest` checks. |
+| night and paused 99000035 | probably the product's | A member was committed across, died before it ran, and was then known to be lost. The group still counted as crossing, so a cancelled mate began to move 6.6 s later. That made the group whole. The audit counts a crossing only if a member ran across, or its commit may stand. Open. Only the night trial was read. |
+| targets 99000243 | the audit's | After the read, a drain gave back another host of the rack, which the promise counts as a later command. The audit counts only the host that the guest goes to. |
+| paused 99000024; mixed 99000346 | probably the audit's | A guest died on a drained host and was booted in the drain's target hall, which the product counts as that drain's move, as in targets 97000281. In the first a `move --back` undid it, and in the second its group followed it. |
+| disks 99000140 | probably the audit's | A found split's members went on after a cancel, since mates had been committed across. The last such mate died at its destination 1.2 s before this switchover, and the ledger still had it there. The audit's branch was not confirmed. |
+| mixed 99000023 | probably the audit's | A group turned back into a hall outside the evacuation, and an acknowledged `move` that was still unmet then took it to the target hall. The audit allows such a fetch only if the guest was in that hall when it was asked for, or a drain into that hall came first. |
+| targets 99000040, 99000130 | the trial's | A blocked group was tried again half an hour later, and the run ended 211 s and 63 s into that try, as in mixed 88000710. |
+| targets 99000221 | probably the audit's | A `move --back` outlasted a change of halls, as in mixed 98000175. |
+
+No fix has been built for the open faults of night 98000380, targets 99000006, or night and paused 99000035. Each was only traced.

@@ -1,15 +1,24 @@
-# Giving up an upload deadlocked the destination's libvirt
+# An upload that ended abruptly deadlocked the destination's libvirt
 
-**Fixed for an orderly abort, and open for a killed agent. Found by** `LibvirtShutOffIT`, whose destination stopped answering after one abort, and for every later test.
+**Fixed. Found by** `LibvirtShutOffIT`, whose destination stopped answering after one abort, and for every later test.
 
-**Cause.** A shut-off guest's files reach libvirt's folders by a volume upload. When the move was aborted during one, the agent sent the stream's abort and closed the connection at once.
-The daemon's event loop then waited for a mutex while every other thread was idle, so it held that mutex itself. Its stack had no symbols. The likely path, from memory of libvirt's source, is that the reply
-to a queued stream packet cannot be sent, and the client is then closed under the client's own lock.
+**Cause.** A shut-off guest's files reach libvirt's folders by a volume upload. If the client hangs up while a packet of it is queued, libvirt 11.3 cannot release that packet, and closes the client.
+It does so under the client's lock, which the closing takes again. The stack of a hung daemon shows that: its event loop waits in `virLockGuardLock`, under `virNetServerClientClose`, under the stream's callback.
 
-**How often.** Six runs of that abort in a loop hung libvirt 11.3 after 5 to 15 rounds each.
+**How often.**
 
-**Fix.** The agent waits for libvirt to confirm the abort before it disconnects. Four such loops then ran over 200 rounds each with no hang.
+| how the upload ended | hangs before | after |
+| --- | --- | --- |
+| The agent sent the stream's abort, and disconnected at once. | after 5 to 15 rounds, in each of six runs | none in four runs of over 200 rounds |
+| The destination's agent was killed in a real move. | 0 of 30 | not run |
+| A JVM that only uploads, at full speed, was killed. | 0 of 30 | 0 of 30 |
+| The same, while libvirt was stopped for the moment of that death, as on a busy host. | **9 of 30** | 0 of 30 |
 
-**Test.** `LibvirtShutOffIT.aTpmThatWasOverwrittenWithItsOldTimeAndSizeEndsTheAttempt` now runs 30 times.
+The likely reason why a kill alone is harmless is that the kernel frees a JVM's memory before it closes its sockets, and libvirt empties its queue meanwhile.
 
-**What is left.** An agent that is killed during an upload also disconnects with packets queued, and no client can prevent that. That case was not tried, and the kill trials of `checks/shut-off-guests` have not shown it.
+**Fix.** After an abort the agent waits for libvirt to confirm it. Each upload also has a connection of its own, which a shell keeps open for 2 s if the agent dies or gives up waiting.
+A longer time would let the old packets land on the file of a later attempt.
+
+**Tests.** `VolumeUploadTest` kills an uploading process. `LibvirtShutOffIT.aTpmThatWasOverwrittenWithItsOldTimeAndSizeEndsTheAttempt` aborts 30 times.
+
+**What is left.** libvirt can still hang if it stands still for over 2 s just as the agent dies, or if the shell is killed with the agent. Restarting the daemon mends that, and guests run on meanwhile.

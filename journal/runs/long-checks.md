@@ -72,3 +72,39 @@ All but `.ci/run` ran beside other work, at loads of 70 to 240.
 | the scripts of earlier bugs | 6fdf9746 | 205 of 291 gave a verdict, in alphabetical order, before the machine was needed. 192 were right and none showed its bug. The **set-ups of 13 failed**: ten could not install OpenStack with no route out, two were given no old checkout, and `stopped-guest-forgotten-at-failover` fails as before |
 | `checks/promises`, `storm` and `targets` | between 6fdf9746 and 5b2d7af0 | passed. An earlier run of `targets` gave up after five switchovers had missed their limit on the overloaded machine |
 | the whole `checks/nova`, and the hall on about 1,000 processes | | not run. [Parts of the first were](nova.md) |
+
+## Before the release of 0.2.0
+
+Most of these ran side by side, at loads of 100 to 250. All real guests were emulated. Failures come first.
+
+| check | commit | result |
+| --- | --- | --- |
+| `bench/faults`, with the shadow ledger | a19c144f, 6c667f74 | **23 of 10,080 trials failed** ([the seeds](../bugs/untraced-seeds.md#the-search-at-a19c144f)). Seven were faults of the product that are fixed, and four show three faults that are open. The other twelve are, or probably are, faults of the checks. None had two copies or a lost guest |
+| [a whole hall on eleven machines](whole-hall.md#without-faults) | b41f9d86 | **broke `one-host`** by four downtimes of 315 to 332 ms, each while half of a machine's cores were stolen. It ended 12 s **late**, at a ratio of 1.261. The other eight promises held |
+| [the same with 33 faults and restless clients](whole-hall.md#with-faults) | b41f9d86, with one fix from the sixth power loss on | **broke `one-host`**: a guest that a power loss caught ran 8.8 s after the restart, where 5 s are allowed, and three downtimes took 302 to 362 ms on stolen cores. It ended **late**, at a ratio of 2.498. The other eight promises held |
+| the whole `checks/nova`, shared among four clouds | from b41f9d86 to 5cf55c32 | **6 of 217 parts failed** ([the parts](nova.md)). In one, two samples of a guest's writes crashed its QEMU, which is fixed |
+| `checks/disks --storage ceph`, 43 crossings | 511bd000+ | **failed**: a guest [froze in four](../ceph-moves.md#129-more-moves-under-faults-and-four-frozen-guests). The data of all 129 moves was right |
+| the same, 5 crossings on starved cores | b41f9d86 | **3 failed** the wait of 180 s |
+| `checks/shut-off-guests --kind off-block` | b41f9d86 with the upload fix, then 511bd000+ | **3 of 32 failed**. After [a fix](../bugs/write-to-a-leaving-device-is-lost.md), 9 of 9 writes by hand were right, and **2 of 9 forced starts failed** |
+| `checks/disks --driver qemu` | b41f9d86, then with the upload fix | **crashed** in its seventh crossing, by [the check's fault](../changed-checkers.md#changed-for-the-second-round-of-storage-trials). Mended, it had 105 right moves |
+| `checks/real-promises`, `headlines` 1, 2 and 3 | b41f9d86, 23889152, a3be0342 | **failed** each time: status stays "On time" while a dead link holds up seeds. `RUNS_TWICE` was right in all three ([the runs](../outside-check.md#real-guests-of-every-state-and-storage)) |
+| `headlines` 3, again | 3f821c30, 6c667f74 | The first **failed** as before. In the second, status was amber and said "Stalled" in both cuts, so [that bug](../bugs/stalled-seeds-look-on-time.md) is fixed. `stall-pre-copy` still **failed**: nothing landed between the two cuts, so one event covered both, where it demands two |
+| `checks/real-promises`, `kinds` 1 to 4, while it was being written | b41f9d86, 23889152 | **failed**, on three bugs that have since been changed, on a limit of the check's own, and for lack of CPU |
+| `checks/promises`, `disks` 125965 and `distant` 100156 | b41f9d86 | **failed** `recovers` and `pause`, at loads of about 250. Both are put down to [lack of CPU](../outside-check.md#every-scenario-at-b41f9d86) |
+| `checks/kvm`, under emulation on three shared cores | up to 7756c1e7 | **failed** three times, on downtime limits ([the runs](../kvm.md#checkskvm)) |
+| the 291 scripts of earlier bugs | b41f9d86 | 286 were right. `staged-group-split-past-limit` **shows**, and is among the assumptions. **Four set-ups failed**: the two that always do, and two that were right in a second run, at 3cc48ce8. The 14 scripts in `reported`, `trial` and `ceph` that gave a verdict were right, and the fifteenth in that second run |
+| [five tasks from the manual](manual-trial.md), and a fresh clone, the archive and the package | b41f9d86, 328c5137 | Each task needed a **stop or a guess**, and the manual is mended. One lab from the archive **failed** by a downtime of 102 ms against 100 |
+| `.ci/run`, beside a search and a check | 8671b3d8 | one of 3,891 unit tests **failed**: `CompressedStreamTest` had 0.7% more bytes compressed than its bound. The test is unchanged |
+| its integration tests, beside other checks | 926c66e0 | 2 of 805 **failed**: a renamed class had changed a schema's name in the API, and [a test was wrong](../changed-checkers.md#a-stuck-reader-of-events-on-a-slow-machine). Both are mended |
+| `checks/real-promises`, `kinds` 7341, after the last fixes | 7f64e720 | 34 items passed and none failed. `under-fire` is **unknown**, since only three kinds of guest switched over before the faults ended |
+| the 14 other scenarios of `checks/promises` for one machine | b41f9d86 | passed. The later item `false-alarms` **fails** one read of `snapshots` |
+| `checks/real-promises`, `kinds` 5 | c71abc74 | passed all 35 items, on emulated guests |
+| `checks/promises`, `disks` 110395 | a3be0342 | passed all 54 items |
+| `checks/disks --driver libvirt`: files; devices; iSCSI | 511bd000+ | 105, 30 and 30 right moves |
+| `checks/disks --driver qemu`, with 1 GiB guests whose memory is preallocated | 511bd000+ | 24 right moves |
+| `checks/zoo block block-qcow2 off-block` | b41f9d86 with the upload fix | passed |
+| `.ci/run`, on an idle machine | 6d4f7524 | passed, in 25 minutes |
+| `checks/kvm`, under emulation on 24 idle cores | 6d4f7524 | everything held, with downtimes of up to 286 ms |
+| `checks/promises`, `storm` 8812 | 6d4f7524 | passed all 40 items |
+
+A commit with a plus also had the fixes a451976c and a3d74dc6. The crossings of `checks/disks` ran through a wrapper that goes on after a failure.

@@ -1,9 +1,133 @@
-# Earlier whole halls on real processes
+# Whole halls on real processes
 
 Each run is of the commit that it names, or of the code of its day. [The manual](../../docs/performance.md) has the current figures.
 
 The `kestrel` site in the lab: 9,000 VMs, 990 agents that are each a process, 5 schedulers, four links,
 and TLS everywhere. Each figure is one run.
+
+## Is it the product, or the crowded machine?
+
+This question was written down before any machine was borrowed. The runs of the present code on one 32-core machine cannot answer it, because
+there five schedulers, 990 agents and other work compete for the same cores.
+
+1. Both runs without faults broke `one-host`, by downtimes of 307 to 372 ms against a limit of 300. Do such downtimes remain when each scheduler has a machine of its own?
+2. The last run with faults ended 190 s late, with 1,309 aborted attempts. Does it still, with the same restless clients, on separate machines?
+3. The run on eleven machines broke `one-host` after power losses. Its fixes held [on thirteen machines](../across-machines.md#thirteen-machines-after-the-switchovers-path-was-cleared)
+   at e34bb8d, but the ledger and the streams have been rewritten since. Does the present code keep its promises when the schedulers lose power, or their disks stall?
+   One machine can neither drop one scheduler's unsynced writes nor slow its disk alone.
+
+The smallest cluster that answers this has eleven machines: one of two cores for each scheduler, and six of eight cores for the hosts. With fewer cores for the hosts,
+the agents would be as crowded as before. There will be two runs, one with faults and one without. Each machine will record its stolen time and its stalls, so that a
+long downtime can be laid at the machine's door or at the product's.
+
+### The answers
+
+**Both runs broke `one-host`, by four downtimes each, and both ended late.** No guest ran twice, and the other eight promises held.
+
+1. Downtimes of up to 362 ms remain, but they follow stolen cores. All seven came while a machine on the switchover's path had half of its cores stolen. That points to the machines, but it is no proof, because these were not idle either.
+   The present code has still not run a whole hall on processors of its own.
+2. The aborts are mostly the cancels of the test's own clients. The run was later still, and for that the product is partly at fault: a leader on two cores recovers slowly, and is loaded by many commands.
+3. Stalling disks broke no promise. **A power loss did, and there the product is at fault.**
+
+The two runs took 84 core-hours.
+
+### The machines
+
+Both runs are of b41f9d86, on eleven AMD EPYC virtual machines, started as [the manual says](../../docs/testing.md#across-machines). Three machines had the 600 source hosts, and three the 390 destinations and the links.
+The machines were about 2 ms apart, through tunnels that use their cores, and such machines differ in speed by up to a factor of two. `chronyd` kept the hosts' clocks within a millisecond.
+
+**These machines were crowded too,** though not by the lab: they share their processors with other people's work. On each core a real-time thread recorded every stall of over 20 ms.
+
+### Without faults
+
+The options were `--shrink 10 --schedulers 5 --scale 128`. On average a scheduler's machine had 0.2 of its two cores stolen, and a hosts' machine 0.6 to 1.4 of its eight. The hosts' machines computed on 1.4 to 2.3 cores.
+
+**`one-host` was broken by four downtimes of 315 to 332 ms, and the run ended 12 s late.** The other eight promises held. All 9,000 VMs moved, and the first leader led throughout, on 0.67 cores.
+
+| | measured | `simulate` |
+| --- | ---: | ---: |
+| time, s | 2,171.9 | 1,810.1 |
+| ratio | 1.261 | 1.051 |
+| sent over memory | 1.054 | 1.032 |
+| attempts aborted, nearly all for a switchover that was not ready in time | 117 | 0 |
+| downtime: median, 99th percentile and longest, ms | 60, 191, 332 | 30, 50, 99 |
+| budget unused in a median second, s (`bench/link-time`) | 284.5 | 20.6 |
+
+The next table sorts every stop of a guest by the share of cores that was stolen at the time. It takes the worst of the source's, the destination's and the leader's machines, over two to four seconds.
+
+| stolen | stops | downtime: median, 99th percentile and longest, ms | past 300 ms | given up |
+| --- | ---: | --- | ---: | ---: |
+| under 10% | 2,050 | 46, 156, 203 | 0 | 5 |
+| 10 to 25% | 3,365 | 55, 187, 223 | 0 | 43 |
+| 25 to 45% | 2,555 | 69, 177, 262 | 0 | 19 |
+| over 45% | 1,147 | 91, 245, 332 | 4 | 50 |
+
+Two of the four were commits after 136 and 178 ms, which a destination with 3.9 and 5.1 of its 8 cores stolen was slow to carry out. The other two were switchovers that were given up. In one the source's machine had 5.1 cores stolen, and in the other
+the leader's had 1.2 of its 2. The manual lists this as [an assumption](../../docs/promises.md#machines-that-fail-or-stall).
+
+The links' use followed the stolen cores too. The run's ten-second spans were sorted into quarters by the share that was stolen from the hosts' machines:
+
+| stolen | 7% | 12% | 15% | 22% |
+| --- | ---: | ---: | ---: | ---: |
+| share of the budget carried | 91.5% | 86.7% | 81.9% | 77.5% |
+
+On thirteen machines, e34bb8d had a ratio of 1.089, and no long downtime. No older build ran here, and that run's stolen time is not recorded, so a regression cannot be ruled out.
+
+### With faults
+
+The options were `--shrink 16 --schedulers 5 --scale 128`, with `--seed 4711 --fault-every 0` for the same restless clients as at a13b9110. The 33 faults were applied to the machines, and recorded with `waves lab note`.
+On average a scheduler's machine had 0.1 to 0.3 of its two cores stolen, and a hosts' machine 0.8 to 2.4 of its eight.
+
+**`one-host` was broken by four downtimes, and the run ended late,** after 2,690 s against a deadline of 1,350. All 9,000 VMs moved, no guest ran twice or was lost, and the other eight promises held.
+The ratio was 2.498, with 1,500 aborted attempts. Downtimes were 68 ms at the median and 220 ms at the 99th percentile. Faults excuse five more long downtimes, of up to 2.9 s, which one cut-off leader caught.
+
+| downtime | what happened | at fault |
+| ---: | --- | --- |
+| 15,135 ms | The schedulers lost power just as the guest stopped. It ran 8.8 s after they were started, and 5 s are allowed. | **the product:** [the election and the new era](../bugs/power-loss-makes-every-agent-rejoin.md) |
+| 362 ms | The commit came after 277 ms, and the leader's machine stalled for 73 ms. The destination's machine had 4.2 of its 8 cores stolen. | the machines |
+| 303 ms | The switchover was given up after 135 ms, and the source took 168 ms more to resume the guest. Its machine had 5.0 cores stolen. | the machine |
+| 302 ms | The commit came after 130 ms. The destination's machine had 5.3 cores stolen, and stalled ten times, for up to 66 ms. | the machine |
+
+| fault | times | for, s | another leader after, s |
+| --- | ---: | ---: | --- |
+| the leader killed | 3 | 5 | 0.3 to 0.8 |
+| the leader frozen | 3 | 5 | 0.9 to 1.1 |
+| the leader cut off, twice; hearing nobody, once | 3 | 12; 5 | 1.0 to 1.2 |
+| the leader's disk slow, at 20 operations a second | 1 | 30 | 2.8 |
+| the leader's file system frozen | 2 | 8 | 1.7, 3.5 |
+| all five disks slow; all five frozen; a follower's slow | 3 | 20; 5; 30 | |
+| the halls cut from each other | 1 | 8 | |
+| a busy agent killed, four times; ten at once; one frozen | 6 | 5 | |
+| power lost on all five schedulers | 11 | 6 | 3.4 to 8.1, from the last one's start |
+
+A power loss dropped unsynced writes, and the high-water marks were deleted. The machines did not boot.
+
+**The power losses showed two bugs.** [The lead went round the schedulers](../bugs/lead-goes-round-after-a-power-loss.md), which is fixed. The schedulers were restarted with that fix, and no other change, from the sixth loss on.
+[Every agent must rejoin](../bugs/power-loss-makes-every-agent-rejoin.md), which is open.
+
+| power losses | handovers for missing agents | first VM landed, s after the start | budget unused in the next minute, s |
+| --- | --- | --- | --- |
+| three, with the clients at work | 4, 5, 3 | 50, 40, 111 | 55, 48, 58 |
+| two, after the clients had finished | 4, 4 | 33, 53 | 40, 57 |
+| five, with the fix | none | 48, 35, 35, 36, 31 | 52, 41, 43, 42, 41 |
+| one, with the fix and a profiler | 1 | 21 | 52 |
+
+**Most aborts are the clients' own.** The clients of `--seed` cancel VMs until the deadline, and a cancel calls off the VM's whole declared group. Each of the 1,500 aborts was matched, by its time and its group, with a cause:
+
+| cause | attempts |
+| --- | ---: |
+| 148 of the clients' 665 cancels | 907 |
+| the leader gave up, mostly because a switchover was not ready in time | 362 |
+| a power loss | 214 |
+| another fault, or a client's pause | 17 |
+
+That probably explains the 1,309 aborts at a13b9110 too, whose records were not kept. These clients also make the run late by design: they keep cancelling until the deadline itself, and their cancels throw away copied memory.
+
+**Why it was so much later than on one machine.** The minutes after the power losses left 529 s of budget unused. Away from any fault, the links carried only 63% of their budget while the clients were at work, and 70% afterwards. Memory was sent 1.293 times.
+With the clients' 1.5 commands a second, a leader on two cores is also short of CPU. Once it committed no switchover for 50 s, while a third of its machine was stolen. In a profile of 20 s just afterwards, a third of the deciding thread's
+samples were in `AgentRegistry.checkSome`, because each cancel or move of one VM has all 990 hosts checked again. That was not changed.
+
+Two profiles of the leader, and the making of the fixed build's start-up caches, took some of the schedulers' CPU. None of the four downtimes fell in them.
 
 ## With faults of every kind, at a13b9110
 

@@ -52,6 +52,7 @@ class ColdDestination:
         manager.network_api.setup_networks_on_host(context, instance, manager.host)
         manager.network_api.migrate_instance_finish(context, instance, migration, providers)
         network_info = manager.network_api.get_instance_nw_info(context, instance)
+        instance.waves_has_images = True
         driver.finish_migration(context, migration, instance, '[]', network_info, instance.image_meta, False,
                                 manager.reportclient.get_allocations_for_consumer(context, instance.uuid),
                                 manager._get_instance_block_device_info(context, instance), power_on=False)

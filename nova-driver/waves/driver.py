@@ -97,6 +97,15 @@ class WavesDriver(driver.LibvirtDriver):
         disks.share(instance.uuid)
         super()._create_images_and_backing(context, instance, *args, **kwargs)
 
+    def _create_image(self, context: Any, instance: Any, *args: Any, **kwargs: Any) -> Any:
+        """A shut-off server that has landed has all its files, but Nova would download their originals into its cache.
+
+        That fails for ever after a restart of the source, which then has no token for Glance.
+        """
+        if getattr(instance, 'waves_has_images', False):
+            return False, False  # Neither its folder nor a disk was created.
+        return super()._create_image(context, instance, *args, **kwargs)
+
     def post_live_migration_at_destination(self, context: Any, instance: Any, *args: Any, **kwargs: Any) -> None:
         disks.share(instance.uuid)
         disks.make_readable(instance.uuid)

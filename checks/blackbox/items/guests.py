@@ -247,7 +247,7 @@ def copies(h, openings=("Receiving", "Running")):
 @item("emptied", lambda h: forge(h, "Running", "stowaway", "a-1", h.zero))
 def emptied(h):
     call = h.staged("emptied", "/v1/status")
-    yield unless(call["body"]["state"] == "DONE" and len(call["body"]["racks"]["safe"]) == 2,
+    yield unless(call["body"]["state"] == "DONE" and len(call["body"]["racks"]["safe"]) == len(h.hall.racks_to_empty()),
                  lambda: f"status ended as {call['body']['state']}, with {call['body']['racks']}")
     for vm, host, _, ended in copies(h):
         yield unless(hall.HALL_OF[host] != hall.SOURCE or ended <= call["done"], lambda: f"{vm} was left on {host}")

@@ -179,7 +179,7 @@ class LayersTest {
       }
     }
     String ofTheLog = "waves\\.control\\.replica\\.\\w+ calls LedgerReplica\\..*";
-    String ofANewLedger = ".* calls (Snapshots\\.restore|Archive\\.open|CloudRows\\.of)";
+    String ofANewLedger = ".* calls (LedgerSnapshots\\.restore|Archive\\.open|CloudRows\\.of)";
     String ofAPreviewsCopy = "waves\\.scheduler\\.api\\.WhatIf\\S* calls Ledger\\.apply";
     assertThat(outside)
         .anyMatch(call -> call.matches(ofTheLog))

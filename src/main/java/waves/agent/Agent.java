@@ -11,10 +11,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.hypervisor.DrivenHost;
 import waves.agent.hypervisor.Hypervisor;
-import waves.agent.sflow.Collector;
-import waves.agent.stream.Rehearsal;
+import waves.agent.sflow.SflowCollector;
 import waves.agent.stream.StreamServer;
 import waves.agent.stream.StreamSettings;
+import waves.agent.stream.StreamWarmUp;
 import waves.control.proto.HostDescription;
 import waves.net.Address;
 import waves.net.Credentials;
@@ -33,14 +33,14 @@ public final class Agent implements Closeable {
   private final HostDescription description;
   private final StreamSettings settings;
   private final StreamServer streams;
-  private @Nullable Collector collector;
+  private @Nullable SflowCollector collector;
   private boolean warm;
 
   /** Takes the stream port first, so that an agent started twice leaves the first one alone. */
   public Agent(AgentConfig config) throws IOException {
     this.config = config;
     config.checks().requireUsable();
-    description = Hardware.describe(config);
+    description = HostHardware.describe(config);
     Credentials credentials =
         Credentials.load(config.cluster().credentials(), Identity.agent(config.host()));
     settings =
@@ -51,7 +51,7 @@ public final class Agent implements Closeable {
 
   /** Takes its host's flow samples at this address, from now until it is closed. */
   public void collectFlows(Address address) throws IOException {
-    collector = new Collector(address, config.clock()::nowS);
+    collector = new SflowCollector(address, config.clock()::nowS);
   }
 
   /** Tries its certificate and its code on a move to itself. Once is enough for a process. */
@@ -59,7 +59,7 @@ public final class Agent implements Closeable {
     warm = true;
     WarmUp.run(settings.credentials());
     if (config.scale() == 1) {
-      Rehearsal.run(settings.credentials(), config.clock()::nowS);
+      StreamWarmUp.run(settings.credentials(), config.clock()::nowS);
     }
     // Shrinks the heap, which an idle agent would otherwise keep at the size that its start needed.
     System.gc();
@@ -85,7 +85,7 @@ public final class Agent implements Closeable {
       Hypervisor hypervisor = attach(lost);
       boolean awaited = mayHoldStoppedGuest(hypervisor);
       warmUpOnce(hypervisor, awaited);
-      var loop = new Loop(config.clock());
+      var loop = new AgentLoop(config.clock());
       var schedulers = new Schedulers(config, description, settings.credentials(), loop, awaited);
       if (earlier != null) {
         schedulers.takeOver(earlier);
@@ -113,11 +113,11 @@ public final class Agent implements Closeable {
     }
   }
 
-  private void feedFlows(Loop loop) {
-    if (collector instanceof Collector source) {
-      Loop.Event handOver =
+  private void feedFlows(AgentLoop loop) {
+    if (collector instanceof SflowCollector source) {
+      AgentLoop.Event handOver =
           (core, nowS) -> {
-            Collector.Batch batch = source.take();
+            SflowCollector.Batch batch = source.take();
             core.flowsSampled(batch.samples(), batch.spanS(), batch.badDatagrams(), nowS);
           };
       source.announceTo(() -> loop.post(handOver));

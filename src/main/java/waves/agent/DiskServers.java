@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.ceph.RbdImage;
-import waves.agent.hypervisor.Storage;
+import waves.agent.hypervisor.HostStorage;
 import waves.agent.storage.Disk;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
@@ -56,7 +56,7 @@ final class DiskServers {
 
   private record Found(Set<String> servers, Optional<String> store) {}
 
-  private final Storage storage;
+  private final HostStorage storage;
   private final StoreFolders stores;
   private final Finder finder;
   private final CephClusters ceph;
@@ -72,7 +72,8 @@ final class DiskServers {
   /** A look-up has found something that the last listing lacks. */
   private volatile boolean hasNews;
 
-  DiskServers(Storage storage, Finder finder, CephClusters ceph, Predicate<String> isOwnAddress) {
+  DiskServers(
+      HostStorage storage, Finder finder, CephClusters ceph, Predicate<String> isOwnAddress) {
     this.ceph = ceph;
     this.isOwnAddress = isOwnAddress;
     this.storage = storage;
@@ -159,7 +160,7 @@ final class DiskServers {
 
   private Optional<List<Item>> ask(String vm) {
     try {
-      Storage.Opened all = storage.opened(vm);
+      HostStorage.Opened all = storage.opened(vm);
       return Optional.of(
           Stream.concat(
                   all.disks().stream().map(disk -> new Item(disk, !disk.readOnly())),

@@ -12,7 +12,7 @@ import waves.agent.hypervisor.ChangeCheck;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Hypervisor;
-import waves.agent.hypervisor.Progress;
+import waves.agent.hypervisor.PreCopyProgress;
 
 /**
  * Both ends of the {@link WarmUp}'s move: a guest whose stream is filler, to the end of a short
@@ -39,8 +39,8 @@ final class DummyHypervisor implements Hypervisor, ChangeCheck {
   }
 
   @Override
-  public synchronized Progress progress(String vm) {
-    return new Progress(sentBytes, 0, 1, 0);
+  public synchronized PreCopyProgress progress(String vm) {
+    return new PreCopyProgress(sentBytes, 0, 1, 0);
   }
 
   @Override

@@ -14,8 +14,8 @@ import waves.agent.hypervisor.Compatibility;
 import waves.agent.hypervisor.Compatibility.Requirement;
 import waves.agent.hypervisor.Compatibility.Way;
 import waves.agent.hypervisor.HostParts;
+import waves.agent.hypervisor.HostStorage;
 import waves.agent.hypervisor.Hypervisor;
-import waves.agent.hypervisor.Storage;
 import waves.control.proto.Claim;
 import waves.control.proto.CpuAnswer;
 import waves.control.proto.CpuQuestion;
@@ -27,17 +27,17 @@ import waves.control.proto.GuestDisk;
  */
 final class FitQuestions {
   private final @Nullable Compatibility driver;
-  private final @Nullable Storage storage;
+  private final @Nullable HostStorage storage;
   private final @Nullable DiskNames diskNames;
   private final boolean tellsDedicated;
 
   FitQuestions(Hypervisor hypervisor) {
     driver = hypervisor.capability(Compatibility.class).orElse(null);
-    storage = hypervisor.capability(Storage.class).orElse(null);
+    storage = hypervisor.capability(HostStorage.class).orElse(null);
     tellsDedicated = hypervisor.capability(HostParts.class).isPresent();
     diskNames =
         hypervisor
-            .capability(Storage.class)
+            .capability(HostStorage.class)
             .map(own -> own.storeFolders().get(""))
             .map(DiskNames::new)
             .orElse(null);

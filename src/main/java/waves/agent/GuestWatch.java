@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import waves.agent.hypervisor.Monitoring;
+import waves.agent.hypervisor.GuestMonitoring;
 
 /**
  * Tells the loop of guests that start or end, so that status need not wait for a routine listing.
@@ -29,7 +29,7 @@ final class GuestWatch {
 
   private static void watch(Machinery host) throws InterruptedException {
     Set<String> known = Set.of();
-    while (host.monitoring() instanceof Monitoring monitoring) {
+    while (host.monitoring() instanceof GuestMonitoring monitoring) {
       try {
         Set<String> now = monitoring.awaitGuestsOtherThan(known);
         known = now;

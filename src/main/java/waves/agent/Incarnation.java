@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import waves.agent.hypervisor.Bookings;
+import waves.agent.hypervisor.BookedMoves;
 import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.GuestDefinitions;
@@ -23,7 +23,7 @@ import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.Leftovers;
 import waves.agent.hypervisor.References;
 import waves.agent.hypervisor.ShutOffGuests;
-import waves.agent.reference.Indexer;
+import waves.agent.reference.DiskIndexer;
 import waves.agent.stream.Route;
 import waves.agent.stream.StreamServer;
 import waves.agent.stream.StreamSettings;
@@ -43,7 +43,7 @@ import waves.control.proto.OfferState;
 import waves.control.proto.Outcome;
 import waves.control.proto.ToScheduler;
 import waves.net.Address;
-import waves.net.Need;
+import waves.net.DialPriority;
 import waves.net.ProcessClock;
 import waves.net.SecureSocket;
 
@@ -64,10 +64,10 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   private final @Nullable HookProgram onResume;
   private final HealthChecks checks;
   private final ProcessClock clock;
-  private final Loop loop;
+  private final AgentLoop loop;
   private final Uplink schedulers;
   private final Deputy deputy;
-  private final Guests guests;
+  private final GuestEffects guests;
   private final LateEditRelay lateEdits;
   private final WithheldAutostarts autostarts;
   private final Machinery machinery;
@@ -75,11 +75,11 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   private final StreamServer streams;
   private final Map<Long, AttemptStream> attempts = new HashMap<>();
   private final Set<Long> neverResumed = new HashSet<>();
-  private final Collector collector;
+  private final BufferReclaimer collector;
   private final PageSampler pageSampler;
   private final HostAgent core;
-  private final Seeds seeds;
-  private final Optional<Indexer> indexer;
+  private final AgentSeeds seeds;
+  private final Optional<DiskIndexer> indexer;
   private double lostAtS = Double.POSITIVE_INFINITY;
   private boolean superseded;
   private final List<Thread> watches = new ArrayList<>();
@@ -90,7 +90,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
       StreamSettings settings,
       StreamServer streams,
       Hypervisor hypervisor,
-      Loop loop,
+      AgentLoop loop,
       Uplink schedulers,
       Deputy deputy,
       @Nullable HookProgram onResume,
@@ -104,7 +104,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
     this.loop = loop;
     this.deputy = deputy;
     machinery = new Machinery(hypervisor, new CommandQueues(), loop, schedulers, deputy.pauses());
-    collector = new Collector(settings.compression().buffers());
+    collector = new BufferReclaimer(settings.compression().buffers());
     pageSampler = new PageSampler(machinery, settings.compression(), this::sampledPages);
     autostarts =
         new WithheldAutostarts(
@@ -112,17 +112,17 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
             question -> loop.post((agent, _) -> agent.ask(question)),
             vms -> loop.post((agent, nowS) -> agent.withheld(vms, nowS)));
     lateEdits = new LateEditRelay(machinery);
-    guests = new Guests(machinery, lateEdits, checks, autostarts);
+    guests = new GuestEffects(machinery, lateEdits, checks, autostarts);
     boolean real =
         addresses.values().stream()
             .anyMatch(own -> Route.isReal(Address.parse(own), settings.scale()));
     core = new HostAgent(host, new SecureRandom().nextLong(), addresses, real, this);
-    seeds = new Seeds(host, machinery, settings, streams, core::hasAttemptOf);
+    seeds = new AgentSeeds(host, machinery, settings, streams, core::hasAttemptOf);
     this.schedulers = schedulers;
     indexer =
         hypervisor
             .capability(References.class)
-            .map(own -> new Indexer(own, settings.scale(), clock::nowS, this::indexed));
+            .map(own -> new DiskIndexer(own, settings.scale(), clock::nowS, this::indexed));
   }
 
   /** Runs the loop on the calling thread. */
@@ -140,7 +140,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
       loop.step(core, Math.min(endAtS(), Math.min(collector.dueAtS(), deputy.dueAtS())));
       deputy.beatIfDue(clock.nowS());
       if (core.joined()) {
-        schedulers.setNeed(Need.of(core.holdsStoppedGuest(), !core.idle()));
+        schedulers.setNeed(DialPriority.of(core.holdsStoppedGuest(), !core.idle()));
       }
       collectIfDue(clock.nowS());
     }
@@ -200,7 +200,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
     schedulers.close();
     attempts.values().forEach(AttemptStream::close);
     seeds.close();
-    indexer.ifPresent(Indexer::close);
+    indexer.ifPresent(DiskIndexer::close);
     SecureSocket.closeQuietly(machinery.hypervisor());
     watches.forEach(Thread::interrupt);
   }
@@ -284,7 +284,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
 
   @Override
   public void keepBookings(List<Booking> bookings) {
-    Bookings able = machinery.hypervisor().capability(Bookings.class).orElse(null);
+    BookedMoves able = machinery.hypervisor().capability(BookedMoves.class).orElse(null);
     if (able == null) {
       String failure = bookings.isEmpty() ? "" : "its agent does not drive libvirt";
       loop.post((agent, nowS) -> agent.bookingsKept(Map.of(), failure, nowS));

@@ -8,8 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import waves.agent.hypervisor.DiskMoves;
+import waves.agent.hypervisor.GuestMonitoring;
 import waves.agent.hypervisor.Hypervisor;
-import waves.agent.hypervisor.Monitoring;
 import waves.agent.hypervisor.ShutOffGuests;
 import waves.control.proto.Attempt;
 
@@ -17,7 +17,7 @@ import waves.control.proto.Attempt;
 record Machinery(
     Hypervisor hypervisor,
     CommandQueues commands,
-    Loop loop,
+    AgentLoop loop,
     Uplink schedulers,
     PauseTimes pauses) {
   private static final int AGAIN_S = 2;
@@ -38,8 +38,8 @@ record Machinery(
         .execute(() -> loop.post((_, _) -> onLoop.run()));
   }
 
-  @Nullable Monitoring monitoring() {
-    return hypervisor.capability(Monitoring.class).orElse(null);
+  @Nullable GuestMonitoring monitoring() {
+    return hypervisor.capability(GuestMonitoring.class).orElse(null);
   }
 
   /**

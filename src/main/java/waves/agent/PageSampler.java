@@ -8,9 +8,9 @@ import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 import waves.agent.compression.Codec;
 import waves.agent.compression.CompressionStage;
-import waves.agent.hypervisor.Codecs;
-import waves.agent.hypervisor.Monitoring;
+import waves.agent.hypervisor.GuestMonitoring;
 import waves.agent.hypervisor.References;
+import waves.agent.hypervisor.ReplaceableCodecs;
 import waves.agent.reference.BlockTable;
 import waves.agent.reference.DiskSample;
 import waves.agent.reference.Indexes;
@@ -39,7 +39,7 @@ final class PageSampler {
 
   /** A request for a guest that already waits is answered with the earlier one. */
   void sample(String vm) {
-    if (machinery.monitoring() instanceof Monitoring monitoring && asked.add(vm)) {
+    if (machinery.monitoring() instanceof GuestMonitoring monitoring && asked.add(vm)) {
       machinery
           .commands()
           .aside(
@@ -49,10 +49,10 @@ final class PageSampler {
     }
   }
 
-  private void inTurn(Monitoring monitoring, String vm) throws IOException {
+  private void inTurn(GuestMonitoring monitoring, String vm) throws IOException {
     turns.acquireUninterruptibly();
     try {
-      Monitoring.Pages pages = monitoring.samplePages(vm, stage.sampleBytes());
+      GuestMonitoring.Pages pages = monitoring.samplePages(vm, stage.sampleBytes());
       if (!pages.filled().isEmpty()) {
         Compressibility figures = measure(monitoring, vm, pages);
         machinery
@@ -68,9 +68,9 @@ final class PageSampler {
     }
   }
 
-  private Compressibility measure(Monitoring monitoring, String vm, Monitoring.Pages pages)
-      throws IOException {
-    Supplier<Codec> codecs = Codecs.of(machinery.hypervisor(), vm);
+  private Compressibility measure(
+      GuestMonitoring monitoring, String vm, GuestMonitoring.Pages pages) throws IOException {
+    Supplier<Codec> codecs = ReplaceableCodecs.of(machinery.hypervisor(), vm);
     CompressionStage.Sample all = stage.sample(pages.filled().toByteArray(), codecs);
     Compressibility.Builder figures =
         Compressibility.newBuilder().setPacked(all.packed()).setCoreBytesPerS(all.coreBytesPerS());

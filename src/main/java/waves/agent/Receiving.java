@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.compression.CompressionStage;
-import waves.agent.hypervisor.Codecs;
 import waves.agent.hypervisor.DiskMoves.Inflow;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.References;
+import waves.agent.hypervisor.ReplaceableCodecs;
 import waves.agent.hypervisor.SideChannels;
 import waves.agent.reference.BlockFetcher;
 import waves.agent.reference.Rebuilder;
@@ -96,7 +96,12 @@ final class Receiving extends AttemptStream {
     }
     IncomingStream open =
         streams.expect(
-            id, attempt.getSource(), channel, sides, Codecs.of(hypervisor, id.vm()), this::failed);
+            id,
+            attempt.getSource(),
+            channel,
+            sides,
+            ReplaceableCodecs.of(hypervisor, id.vm()),
+            this::failed);
     stream = open;
     if (isClosed()) {
       open.close();

@@ -24,8 +24,8 @@ import waves.control.proto.ToScheduler;
 import waves.net.Address;
 import waves.net.Connection;
 import waves.net.Credentials;
+import waves.net.DialPriority;
 import waves.net.Identity;
-import waves.net.Need;
 import waves.net.Redialer;
 import waves.net.Revocations;
 
@@ -35,7 +35,7 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
   private static final int MAX_SCHEDULERS = 64;
   private static final int MAX_UNHANDLED = 64;
 
-  private final Loop loop;
+  private final AgentLoop loop;
   private final Prober prober;
   private final AgentConfig config;
   private final HostDescription description;
@@ -51,16 +51,16 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
   private Uplink.@Nullable Listener listener;
   private final CompletableFuture<Boolean> anotherCluster = new CompletableFuture<>();
   private List<Long> founders = List.of();
-  private Need need;
+  private DialPriority need;
   private boolean closed;
 
   Schedulers(
       AgentConfig config,
       HostDescription description,
       Credentials credentials,
-      Loop loop,
+      AgentLoop loop,
       boolean guestStopped) {
-    need = guestStopped ? Need.STOPPED_GUEST : Need.IDLE;
+    need = guestStopped ? DialPriority.STOPPED_GUEST : DialPriority.IDLE;
     this.loop = loop;
     prober = new Prober(config.localAddress());
     this.config = config;
@@ -99,7 +99,7 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
   }
 
   @Override
-  public synchronized void setNeed(Need now) {
+  public synchronized void setNeed(DialPriority now) {
     if (now != need) {
       need = now;
       redialers.values().forEach(redialer -> redialer.setNeed(now));

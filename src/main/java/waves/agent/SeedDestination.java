@@ -9,8 +9,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import waves.agent.hypervisor.Codecs;
 import waves.agent.hypervisor.DiskMoves;
+import waves.agent.hypervisor.ReplaceableCodecs;
 import waves.agent.stream.IncomingStream;
 import waves.agent.stream.StreamId;
 import waves.agent.stream.StreamServer;
@@ -73,7 +73,7 @@ final class SeedDestination {
             new StreamId(vm, next.number),
             transfer.getSource(),
             next.open(),
-            Codecs.of(host.hypervisor(), vm),
+            ReplaceableCodecs.of(host.hypervisor(), vm),
             cause -> failed(next, cause));
     host.loop()
         .post((_, _) -> {

@@ -9,9 +9,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import waves.agent.hypervisor.Codecs;
 import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.DiskMoves.Backlog;
+import waves.agent.hypervisor.ReplaceableCodecs;
 import waves.agent.stream.OutgoingStream;
 import waves.agent.stream.StreamId;
 import waves.agent.stream.StreamSettings;
@@ -121,7 +121,8 @@ final class SeedSource {
       session = begun;
       begun.stream.compress(compress);
       begun.disks.outflow.limitReads(readBytesPerS);
-      begun.stream.start(begun.disks.outflow, Codecs.of(host.hypervisor(), transfer.getVm()));
+      begun.stream.start(
+          begun.disks.outflow, ReplaceableCodecs.of(host.hypervisor(), transfer.getVm()));
     }
     return owedUntilS;
   }

@@ -13,11 +13,11 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import waves.agent.hypervisor.Bookings;
+import waves.agent.hypervisor.BookedMoves;
 import waves.agent.hypervisor.ChangeCheck;
-import waves.agent.hypervisor.Codecs;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.References;
+import waves.agent.hypervisor.ReplaceableCodecs;
 import waves.agent.hypervisor.SideChannels;
 import waves.agent.hypervisor.StopRefusedException;
 import waves.agent.stream.OutgoingStream;
@@ -39,7 +39,7 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
   private final int scale;
   private final String destination;
   private final long booking;
-  private final Optional<Bookings> bookings;
+  private final Optional<BookedMoves> bookings;
   private final int sideChannels;
   private final @Nullable DiskSending disks;
   private final Optional<Referring> references;
@@ -52,7 +52,7 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
     super(attempt, host, attempt.getDestination());
     destination = attempt.getDestination();
     booking = attempt.getBooking();
-    bookings = host.hypervisor().capability(Bookings.class);
+    bookings = host.hypervisor().capability(BookedMoves.class);
     sideChannels = attempt.getSideChannels();
     scale = settings.scale();
     stream = new OutgoingStream(settings, id, destination, this);
@@ -127,7 +127,8 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
       if (disks != null) {
         disks.outflow.carry(memory);
       }
-      stream.start(disks == null ? memory : disks.outflow, sides, Codecs.of(hypervisor, id.vm()));
+      stream.start(
+          disks == null ? memory : disks.outflow, sides, ReplaceableCodecs.of(hypervisor, id.vm()));
       LOG.info("sending {} destination={} channels={}", id, destination, 1 + sides.size());
     });
   }

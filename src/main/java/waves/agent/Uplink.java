@@ -5,7 +5,7 @@ import waves.control.proto.CpuAnswer;
 import waves.control.proto.CpuQuestion;
 import waves.control.proto.Letter;
 import waves.control.proto.ToScheduler;
-import waves.net.Need;
+import waves.net.DialPriority;
 
 /** The way to the schedulers. It never blocks, and may lose messages. */
 interface Uplink extends AutoCloseable {
@@ -32,7 +32,7 @@ interface Uplink extends AutoCloseable {
   }
 
   /** Sets how much this host needs to hear from a scheduler. */
-  default void setNeed(Need need) {}
+  default void setNeed(DialPriority need) {}
 
   @Override
   void close();

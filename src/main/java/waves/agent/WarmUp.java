@@ -45,15 +45,15 @@ final class WarmUp {
   private static final int PATIENCE_S = 60;
   private static final String LEADER = "warm-up";
 
-  private final Loop source;
-  private final Loop destination;
+  private final AgentLoop source;
+  private final AgentLoop destination;
   private final Attempt attempt;
   private final Lane lane;
   private final BlockingQueue<AttemptReport> endings = new LinkedBlockingQueue<>();
 
   private WarmUp(String host, Address address, ProcessClock clock) {
-    source = new Loop(clock);
-    destination = new Loop(clock);
+    source = new AgentLoop(clock);
+    destination = new AgentLoop(clock);
     attempt =
         Attempt.newBuilder()
             .setId(1)
@@ -101,7 +101,11 @@ final class WarmUp {
   }
 
   private Thread start(
-      String host, Loop loop, StreamSettings settings, StreamServer streams, Hypervisor hypervisor)
+      String host,
+      AgentLoop loop,
+      StreamSettings settings,
+      StreamServer streams,
+      Hypervisor hypervisor)
       throws IOException {
     var deputy = new Deputy(_ -> List.of("sleep", "0.1"));
     return Thread.startVirtualThread(() -> {
@@ -127,9 +131,9 @@ final class WarmUp {
 
   /** Answers one end. Messages go through their wire form, to load that code too. */
   private final class Leader implements Uplink {
-    private final Loop end;
+    private final AgentLoop end;
 
-    Leader(Loop end) {
+    Leader(AgentLoop end) {
       this.end = end;
     }
 
@@ -191,12 +195,12 @@ final class WarmUp {
       tell(source, ToAgent.newBuilder().setGrant(grant));
     }
 
-    private void decide(Loop to, Outcome outcome) throws InvalidProtocolBufferException {
+    private void decide(AgentLoop to, Outcome outcome) throws InvalidProtocolBufferException {
       var news = Assignments.newBuilder().addAttempts(attempt.toBuilder().setOutcome(outcome));
       tell(to, ToAgent.newBuilder().setAssignments(news));
     }
 
-    private static void tell(Loop to, ToAgent.Builder message)
+    private static void tell(AgentLoop to, ToAgent.Builder message)
         throws InvalidProtocolBufferException {
       ToAgent parsed = ToAgent.parseFrom(message.build().toByteArray());
       to.post((core, nowS) -> core.received(LEADER, parsed, nowS));

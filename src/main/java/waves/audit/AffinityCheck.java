@@ -6,7 +6,7 @@ import com.google.common.collect.TreeRangeSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import waves.audit.Splits.Split;
+import waves.audit.SplitPeriods.Split;
 import waves.audit.evidence.Event;
 
 /**
@@ -20,15 +20,15 @@ final class AffinityCheck {
   private final Map<String, Double> open = new HashMap<>();
 
   /** Takes a run's evacuations in order. */
-  Findings check(Night night) {
-    var findings = new Findings(night.gaps.in(Gaps.Kind.GUESTS));
+  Findings check(RunEvidence night) {
+    var findings = new Findings(night.gaps.in(EvidenceGaps.Kind.GUESTS));
     double limitS = night.site.limits().maxSplitS();
     Map<String, Double> earlier = Map.copyOf(open);
     open.clear();
-    var places = new Places(night);
+    var places = new TakenPlaces(night);
     night.guests().forEach(guest -> checkAwaited(night, places, guest, findings));
     for (String group : night.groups.names()) {
-      for (Split split : Splits.of(night, group)) {
+      for (Split split : SplitPeriods.of(night, group)) {
         List<GuestHistory> members =
             night.members(group).stream()
                 .filter(one ->
@@ -53,7 +53,7 @@ final class AffinityCheck {
 
   /** A whole group does not leave a member that has stopped, and may only be rebooting. */
   private static void checkAwaited(
-      Night night, Places places, GuestHistory guest, Findings findings) {
+      RunEvidence night, TakenPlaces places, GuestHistory guest, Findings findings) {
     for (GuestHistory.Pause move : guest.pauses) {
       String hall = night.hall(move.from());
       night.unitOf(guest, move.stopS(), move.resumeS()).stream()
@@ -61,7 +61,9 @@ final class AffinityCheck {
           .flatMap(mate -> places.keptBy(mate, move.stopS(), move.resumeS()))
           .filter(kept -> night.hall(kept.stay().host).equals(hall))
           .filter(kept ->
-              Splits.perhapsKnown(night, guest, kept.stay().toS, move.stopS()).findAny().isEmpty())
+              SplitPeriods.perhapsKnown(night, guest, kept.stay().toS, move.stopS())
+                  .findAny()
+                  .isEmpty())
           .forEach(kept ->
               findings.lack(
                   "at %.3f s %s left %s without %s, which had just stopped",
@@ -71,7 +73,7 @@ final class AffinityCheck {
 
   /** Members that leave a hall while the group is split are never in two others at once. */
   private static void checkOneHall(
-      Night night, String group, List<GuestHistory> members, Split split, Findings findings) {
+      RunEvidence night, String group, List<GuestHistory> members, Split split, Findings findings) {
     record Crossing(GuestHistory member, String from, String to, double atS) {}
     List<Crossing> crossings =
         members.stream()
@@ -109,7 +111,7 @@ final class AffinityCheck {
    * the hall that is being emptied. The group then has one goal, which the first member follows.
    */
   private static boolean wasTurnedBack(
-      Night night, List<GuestHistory> members, String hall, double firstS, double secondS) {
+      RunEvidence night, List<GuestHistory> members, String hall, double firstS, double secondS) {
     return hall.equals(night.site.evacuation().from())
         && night.requests.stream()
             .filter(request -> request.action() == Event.Action.MOVE_BACK)
@@ -119,7 +121,7 @@ final class AffinityCheck {
                 members.stream().anyMatch(one -> request.names().contains(one.vm().name())));
   }
 
-  private static double countedS(Night night, List<GuestHistory> members, Split split) {
+  private static double countedS(RunEvidence night, List<GuestHistory> members, Split split) {
     RangeSet<Double> failed = failed(night, members, split);
     double countedS = 0;
     for (double atS = split.fromS(); atS < split.toS(); atS += STEP_S) {
@@ -130,12 +132,14 @@ final class AffinityCheck {
     return countedS;
   }
 
-  private static boolean counts(Night night, List<GuestHistory> members, Split split, double atS) {
+  private static boolean counts(
+      RunEvidence night, List<GuestHistory> members, Split split, double atS) {
     return !split.inherited() || isToBeJoined(night, members, atS);
   }
 
   /** When a host had failed that held a copy of a member. */
-  private static RangeSet<Double> failed(Night night, List<GuestHistory> members, Split split) {
+  private static RangeSet<Double> failed(
+      RunEvidence night, List<GuestHistory> members, Split split) {
     RangeSet<Double> failed = TreeRangeSet.create();
     for (GuestHistory member : members) {
       for (GuestHistory.Stay stay : member.stays) {
@@ -147,7 +151,7 @@ final class AffinityCheck {
   }
 
   /** A group found split is not the system's doing while it cannot move, or is not asked to. */
-  private static boolean isToBeJoined(Night night, List<GuestHistory> members, double atS) {
+  private static boolean isToBeJoined(RunEvidence night, List<GuestHistory> members, double atS) {
     return members.stream()
         .filter(member -> !member.diedBy(atS))
         .allMatch(member ->

@@ -22,21 +22,22 @@ public final class Audit {
     return judge(read(runDir));
   }
 
-  public static Night read(Path runDir) throws IOException {
+  public static RunEvidence read(Path runDir) throws IOException {
     for (String folder : List.of(SITE_FOLDER, EvidenceFiles.FOLDER)) {
       if (!Files.isDirectory(runDir.resolve(folder))) {
         throw new BadInput(runDir + " is not the folder of a run: it has no " + folder + "/");
       }
     }
-    return new Night(WorldReader.read(runDir.resolve(SITE_FOLDER)), EvidenceFiles.read(runDir));
+    return new RunEvidence(
+        WorldReader.read(runDir.resolve(SITE_FOLDER)), EvidenceFiles.read(runDir));
   }
 
-  public static Summary judge(Night night) {
+  public static Summary judge(RunEvidence night) {
     return judge(night, 1);
   }
 
   /** The verdicts are of the whole run, and the figures of one of its evacuations, from 1. */
-  public static Summary judge(Night night, int evacuation) {
+  public static Summary judge(RunEvidence night, int evacuation) {
     var oneHost = new OneHostCheck(night);
     var budget = new BudgetCheck(night);
     var disks = new DisksCheck(night);
@@ -55,20 +56,20 @@ public final class Audit {
         "safe-racks", SafeRacksCheck.withEmptyHosts(night, inEach(night, SafeRacksCheck::check)));
     checks.put("placement", disks.keepsSpace(PlacementCheck.check(night)));
     checks.put("windows", inEach(night, WindowsCheck::check));
-    Map<String, Verdict> verdicts = new LinkedHashMap<>();
+    Map<String, PromiseVerdict> verdicts = new LinkedHashMap<>();
     Map<String, List<String>> grounds = new LinkedHashMap<>();
     checks.forEach((promise, findings) -> {
       verdicts.put(promise, findings.verdict());
-      if (findings.verdict() != Verdict.HELD) {
+      if (findings.verdict() != PromiseVerdict.HELD) {
         grounds.put(promise, findings.grounds());
       }
     });
-    return new Figures(night.evacuation(evacuation))
+    return new RunFigures(night.evacuation(evacuation))
         .summary(budget.peakShare, verdicts, oneHost.counts(), grounds);
   }
 
   /** For a promise that depends on which hall is being emptied. */
-  private static Findings inEach(Night run, Function<Night, Findings> check) {
+  private static Findings inEach(RunEvidence run, Function<RunEvidence, Findings> check) {
     Findings findings = check.apply(run.evacuation(1));
     for (int number = 2; number <= run.evacuations.size(); number++) {
       findings.add("in evacuation " + number + ", ", check.apply(run.evacuation(number)));

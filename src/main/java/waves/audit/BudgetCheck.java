@@ -32,17 +32,17 @@ final class BudgetCheck {
   /** The most that may have been in any window, over its budget. */
   double peakShare;
 
-  private final Night night;
+  private final RunEvidence night;
 
-  BudgetCheck(Night night) {
+  BudgetCheck(RunEvidence night) {
     this.night = night;
-    findings = new Findings(night.gaps.in(Gaps.Kind.LINKS));
+    findings = new Findings(night.gaps.in(EvidenceGaps.Kind.LINKS));
     for (LinkHistory link : night.links) {
       if (!link.recorded()) {
         findings.doubt("%s recorded nothing", link.link().name());
       }
       Setting budget = night.steering.budgetBytesPerS(link.link());
-      for (Traffic traffic : List.of(link.forth(), link.back())) {
+      for (LinkBytes traffic : List.of(link.forth(), link.back())) {
         check(link.link().name(), traffic, budget);
       }
     }
@@ -66,7 +66,7 @@ final class BudgetCheck {
   }
 
   /** What a lab spares is only for its links' coarse times, and is no room for an overrun. */
-  private void check(String link, Traffic traffic, Setting budget) {
+  private void check(String link, LinkBytes traffic, Setting budget) {
     Peak possible = peak(traffic.latest(), traffic.earliest(), budget);
     peakShare = Math.max(peakShare, possible.share());
     if (!possible.over(night.spareShare)) {
@@ -93,7 +93,7 @@ final class BudgetCheck {
     }
     for (Setting.Change change : budget.changes()) {
       // Nor may an even flow go on past a lowered budget.
-      double fromS = change.answeredS() + Night.REACTION_S + ROUNDING_S;
+      double fromS = change.answeredS() + RunEvidence.REACTION_S + ROUNDING_S;
       peak = fuller(peak, fromS, atEnd.before(fromS + WINDOW_S) - atStart.before(fromS), budget);
     }
     return peak;
@@ -103,7 +103,7 @@ final class BudgetCheck {
     double bytesPerS =
         budget.changes().isEmpty()
             ? budget.initial()
-            : budget.most(fromS - Night.REACTION_S, fromS + WINDOW_S);
+            : budget.most(fromS - RunEvidence.REACTION_S, fromS + WINDOW_S);
     var window = new Peak(fromS, bytes, bytesPerS * WINDOW_S);
     return window.share() > peak.share() ? window : peak;
   }

@@ -17,12 +17,12 @@ final class ChatterLoad {
   /** Tenants count at their lowest in this time, so that a surge excuses nothing. */
   private static final double LAST_S = 300;
 
-  private final Night night;
+  private final RunEvidence night;
   private final Chatter chatter;
   private final boolean listed;
   private final double sinceS;
 
-  ChatterLoad(Night night) {
+  ChatterLoad(RunEvidence night) {
     this.night = night;
     chatter = new Chatter(night.world);
     listed = night.world.traffic().equals(night.site.traffic());

@@ -18,7 +18,7 @@ final class CompressionCheck {
 
   private CompressionCheck() {}
 
-  static void check(Night night, GuestHistory guest, Findings findings) {
+  static void check(RunEvidence night, GuestHistory guest, Findings findings) {
     if (night.site.mayCompress(guest.vm())) {
       return;
     }
@@ -36,7 +36,7 @@ final class CompressionCheck {
   }
 
   private static void checkTransfer(
-      Night night, GuestHistory guest, Transfer transfer, String to, Findings findings) {
+      RunEvidence night, GuestHistory guest, Transfer transfer, String to, Findings findings) {
     double wireBytes =
         night.connections.get(to).stream()
             .filter(each -> each.from().isEmpty() || each.from().equals(transfer.host()))

@@ -41,7 +41,7 @@ final class DiskHistory {
   }
 
   /** By VM, the disk that the site gives it and then the others. */
-  static ListMultimap<String, DiskHistory> of(Night night, List<Event.Attached> attached) {
+  static ListMultimap<String, DiskHistory> of(RunEvidence night, List<Event.Attached> attached) {
     ListMultimap<String, Event.Image> images = Multimaps.index(night.images, Event.Image::vm);
     ListMultimap<String, DiskHistory> disks =
         MultimapBuilder.linkedHashKeys().arrayListValues(1).build();

@@ -21,10 +21,10 @@ import waves.audit.evidence.Event;
  * the one that it runs on. No copy overdraws a host's space, and none on a drained store is used.
  */
 final class DisksCheck {
-  private final Night night;
+  private final RunEvidence night;
   private final ListMultimap<String, Event.Image> byVm;
 
-  DisksCheck(Night night) {
+  DisksCheck(RunEvidence night) {
     this.night = night;
     byVm = Multimaps.index(night.images, Event.Image::vm);
   }

@@ -11,7 +11,7 @@ import waves.audit.evidence.Event.Outcome;
 import waves.audit.evidence.Event.Request;
 
 /** Which of a run's drains of hosts ask for which moves. */
-record Drains(Night night) {
+record Drains(RunEvidence night) {
   /** Those that may have wanted the guest moved between these hosts, at some time in the span. */
   Stream<DrainHistory> mayAsk(
       GuestHistory guest, String from, String to, double fromS, double toS) {
@@ -117,7 +117,10 @@ record Drains(Night night) {
   }
 
   boolean mayTarget(GuestHistory guest, String to, double fromS, double toS) {
-    return TargetedMoves.of(night).mayAsk(guest.vm().name(), to, fromS, toS).findAny().isPresent();
+    return PossibleTargetedMoves.of(night)
+        .mayAsk(guest.vm().name(), to, fromS, toS)
+        .findAny()
+        .isPresent();
   }
 
   /** Whether any may have had the host of the VM or of a mate. */

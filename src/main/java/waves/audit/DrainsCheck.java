@@ -15,12 +15,12 @@ import waves.audit.evidence.Event.Request;
 import waves.site.Vm;
 
 /** What the promises mean for a drain's hosts. Its guests are judged as the evacuation's are. */
-record DrainsCheck(Night night, DrainHistory drain, Findings findings) {
+record DrainsCheck(RunEvidence night, DrainHistory drain, Findings findings) {
   /** A stopped VM keeps its place for two minutes, and agents list their guests every 20 s. */
   private static final double CALLED_EMPTY_WITHIN_S = 150;
 
   /** Runs one of the checks on every drain of the run. */
-  static Findings onEach(Night run, Findings findings, Consumer<DrainsCheck> check) {
+  static Findings onEach(RunEvidence run, Findings findings, Consumer<DrainsCheck> check) {
     if (!run.drains.isEmpty() && run.drainsReads.isEmpty()) {
       findings.doubt("no client read the drains");
     }
@@ -165,7 +165,7 @@ record DrainsCheck(Night night, DrainHistory drain, Findings findings) {
                     .anyMatch(stay ->
                         stay.host.equals(host)
                             && (stay.toS > sinceS
-                                || Splits.perhapsKnown(night, guest, sinceS, night.endS)
+                                || SplitPeriods.perhapsKnown(night, guest, sinceS, night.endS)
                                     .findAny()
                                     .isPresent())));
   }

@@ -10,8 +10,8 @@ import waves.audit.evidence.Event.StatusRead;
 final class DurableCheck {
   private DurableCheck() {}
 
-  static Findings check(Night night) {
-    var findings = new Findings(night.gaps.in(Gaps.Kind.CLIENTS, Gaps.Kind.GUESTS));
+  static Findings check(RunEvidence night) {
+    var findings = new Findings(night.gaps.in(EvidenceGaps.Kind.CLIENTS, EvidenceGaps.Kind.GUESTS));
     if (!night.acknowledged) {
       findings.doubt("no client recorded an acknowledged request");
     }
@@ -37,7 +37,7 @@ final class DurableCheck {
   }
 
   private static void checkHost(
-      Night night, GuestHistory guest, StatusRead read, Findings findings) {
+      RunEvidence night, GuestHistory guest, StatusRead read, Findings findings) {
     // One that no files list leaves status when it ends.
     boolean forgotten =
         read.host().isEmpty()
@@ -51,7 +51,7 @@ final class DurableCheck {
   }
 
   private static void checkRead(
-      Night night, GuestHistory guest, Setting wanted, StatusRead read, Findings findings) {
+      RunEvidence night, GuestHistory guest, Setting wanted, StatusRead read, Findings findings) {
     double atS = night.since(read.sentS());
     checkHost(night, guest, read, findings);
     if (read.standing() == Standing.MOVED && night.behind(read.host())) {
@@ -66,7 +66,7 @@ final class DurableCheck {
   }
 
   /** The commit falls within the pause, so during one either end may be the owner. */
-  private static boolean mayHaveOwned(Night night, GuestHistory guest, StatusRead read) {
+  private static boolean mayHaveOwned(RunEvidence night, GuestHistory guest, StatusRead read) {
     double ownedFromS = Double.NEGATIVE_INFINITY;
     for (int i = 0; i < guest.runs.size(); i++) {
       Run run = guest.runs.get(i);

@@ -45,11 +45,11 @@ final class Findings {
         .forEach(doubt -> doubts.add(prefix + doubt));
   }
 
-  Verdict verdict() {
+  PromiseVerdict verdict() {
     if (!breaches.isEmpty()) {
-      return Verdict.BROKEN;
+      return PromiseVerdict.BROKEN;
     }
-    return doubts.isEmpty() ? Verdict.HELD : Verdict.UNKNOWN;
+    return doubts.isEmpty() ? PromiseVerdict.HELD : PromiseVerdict.UNKNOWN;
   }
 
   /** The first grounds for the verdict. */

@@ -37,7 +37,7 @@ final class Groups {
 
   final List<Grouping> groupings = new ArrayList<>();
 
-  Groups(Site site, List<Request> requests, Gaps gaps) {
+  Groups(Site site, List<Request> requests, EvidenceGaps gaps) {
     Map<String, String> groups = new LinkedHashMap<>();
     site.vms().forEach(vm -> groups.put(vm.name(), vm.affinityGroup()));
     double longAgoS = Double.NEGATIVE_INFINITY;

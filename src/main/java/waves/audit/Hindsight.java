@@ -47,7 +47,7 @@ final class Hindsight {
   /** A window that closes this soon may leave too little time for a copy. */
   private static final double WINDOW_S = 60;
 
-  private final Night night;
+  private final RunEvidence night;
   private final Limits limits;
   private final double sinceS;
   private final Map<String, Long> diskBytes;
@@ -55,7 +55,7 @@ final class Hindsight {
   private final ListMultimap<String, Vm> residents = ArrayListMultimap.create();
   private final Map<List<String>, Boolean> answers = new HashMap<>();
 
-  Hindsight(Night night) {
+  Hindsight(RunEvidence night) {
     this.night = night;
     limits = night.site.limits();
     diskBytes = new DisksCheck(night).usedBytes(_ -> {});
@@ -304,6 +304,7 @@ final class Hindsight {
   }
 
   private boolean failed(Host host) {
-    return night.faults.onNodes(List.of(host.name()), night.endS - Night.FAILOVER_S, night.endS);
+    return night.faults.onNodes(
+        List.of(host.name()), night.endS - RunEvidence.FAILOVER_S, night.endS);
   }
 }

@@ -19,8 +19,8 @@ import waves.site.Link;
  */
 record LinkHistory(
     Link link,
-    Traffic forth,
-    Traffic back,
+    LinkBytes forth,
+    LinkBytes back,
     Total room,
     Total free,
     Total freeUnderPeaks,
@@ -61,8 +61,8 @@ record LinkHistory(
     Total share = room(link, migrationShare, budget, idle, 0);
     return new LinkHistory(
         link,
-        Traffic.of(forth),
-        Traffic.of(back),
+        LinkBytes.of(forth),
+        LinkBytes.of(back),
         room,
         free,
         underPeaks,

@@ -17,7 +17,7 @@ import waves.site.Vm;
 final class ObedienceCheck {
   private ObedienceCheck() {}
 
-  static void check(Night night, GuestHistory guest, Findings findings) {
+  static void check(RunEvidence night, GuestHistory guest, Findings findings) {
     Vm vm = guest.vm();
     for (Event.Receiving start : guest.receivings) {
       double sinceS = admittedSinceS(night, start);
@@ -45,13 +45,18 @@ final class ObedienceCheck {
    * @param seenS when its hosts first acted on it
    */
   private static @Nullable String against(
-      Night night, GuestHistory guest, String to, double fromS, double seenS, double toS) {
+      RunEvidence night, GuestHistory guest, String to, double fromS, double seenS, double toS) {
     return against(night, guest, to, fromS, toS, mateMayBeCommitted(night, guest, fromS, seenS));
   }
 
   private static @Nullable String against(
-      Night night, GuestHistory guest, String to, double fromS, double toS, boolean mateCrossed) {
-    Steering steering = night.steering;
+      RunEvidence night,
+      GuestHistory guest,
+      String to,
+      double fromS,
+      double toS,
+      boolean mateCrossed) {
+    OperatorSettings steering = night.steering;
     Vm vm = guest.vm();
     if (steering.excluded(vm).least(fromS, toS) > 0) {
       return "it was excluded";
@@ -60,8 +65,10 @@ final class ObedienceCheck {
     } else if (steering.worksOn(to).least(fromS, toS) > 0) {
       return "a program was working on its destination";
     }
-    List<Splits.Split> splits =
-        Splits.perhapsKnown(night, guest, fromS, toS).filter(split -> split.fromS() < toS).toList();
+    List<SplitPeriods.Split> splits =
+        SplitPeriods.perhapsKnown(night, guest, fromS, toS)
+            .filter(split -> split.fromS() < toS)
+            .toList();
     double out = steering.wanted(vm).most(fromS, toS);
     double back = steering.wantedBack(vm).most(fromS, toS);
     var drains = new Drains(night);
@@ -86,7 +93,7 @@ final class ObedienceCheck {
     boolean mayTurnRound = !splits.isEmpty();
     if (splits.stream().anyMatch(split -> split.crossingFromS() < toS)
         || mateCrossed
-        || (!splits.isEmpty() && Splits.awaitsACrossedMate(night, guest, fromS, toS))) {
+        || (!splits.isEmpty() && SplitPeriods.awaitsACrossedMate(night, guest, fromS, toS))) {
       return null;
     } else if (drains.surelyCloses(to, fromS, toS)) {
       return "a drain had its destination out";
@@ -107,7 +114,7 @@ final class ObedienceCheck {
    * a drain into that hall, or a return asks for it, or it follows a mate that files list.
    */
   private static boolean mayBeFetched(
-      Night night, GuestHistory guest, String from, double fromS, double toS) {
+      RunEvidence night, GuestHistory guest, String from, double fromS, double toS) {
     String hall = night.hall(from);
     if (night.site.evacuation().targets().contains(hall)) {
       return false;
@@ -133,7 +140,8 @@ final class ObedienceCheck {
             .anyMatch(mate -> mayBeRevived(night, mate, fromS, toS));
   }
 
-  private static boolean wasMet(Night night, GuestHistory guest, Event.Request move, double byS) {
+  private static boolean wasMet(
+      RunEvidence night, GuestHistory guest, Event.Request move, double byS) {
     return guest.pauses.stream()
         .filter(pause -> move.atS() < pause.stopS() && pause.resumeS() < byS)
         .filter(pause -> !night.hall(pause.from()).equals(night.hall(pause.to())))
@@ -141,13 +149,16 @@ final class ObedienceCheck {
   }
 
   /** Files may list a dead guest, and are believed until its host can have said otherwise. */
-  private static boolean mayBeRevived(Night night, GuestHistory guest, double fromS, double toS) {
+  private static boolean mayBeRevived(
+      RunEvidence night, GuestHistory guest, double fromS, double toS) {
     return guest.wasDead(fromS, toS)
         && night.requests.stream()
             .filter(files -> files.action() == Event.Action.HALLS && files.sentS() <= toS)
             .filter(files -> files.outcome() != Event.Outcome.REFUSED)
             .anyMatch(files ->
-                fromS <= night.faults.heardByS(guest.hostAt(fromS), files.atS(), Night.REACTION_S));
+                fromS
+                    <= night.faults.heardByS(
+                        guest.hostAt(fromS), files.atS(), RunEvidence.REACTION_S));
   }
 
   /** Where it ran in this span. The cluster may know one that was booted by any earlier host. */
@@ -170,8 +181,8 @@ final class ObedienceCheck {
    * that is split, that holds though it has been booted again.
    */
   private static boolean mateMayBeCommitted(
-      Night night, GuestHistory guest, double fromS, double toS) {
-    boolean split = Splits.perhapsKnown(night, guest, fromS, toS).findAny().isPresent();
+      RunEvidence night, GuestHistory guest, double fromS, double toS) {
+    boolean split = SplitPeriods.perhapsKnown(night, guest, fromS, toS).findAny().isPresent();
     return night.groups.of(guest.vm().name(), fromS, toS).stream()
         .flatMap(group ->
             night.members(group).stream()
@@ -187,21 +198,22 @@ final class ObedienceCheck {
   }
 
   /** Whether a fault hit just then, and the cluster need not yet know what came of the stop. */
-  private static boolean isUnheard(Night night, String destination, double stopS, double atS) {
-    double struckByS = Math.min(atS, stopS + Night.REACTION_S);
+  private static boolean isUnheard(
+      RunEvidence night, String destination, double stopS, double atS) {
+    double struckByS = Math.min(atS, stopS + RunEvidence.REACTION_S);
     return !night.faults.heldUp(List.of(destination), stopS, struckByS).isEmpty()
-        && atS <= night.faults.heardByS(destination, stopS, Night.REACTION_S);
+        && atS <= night.faults.heardByS(destination, stopS, RunEvidence.REACTION_S);
   }
 
   /** By the leader's wall clock, unless that has lately been wrong. */
-  private static boolean isBeforeStart(Night night, double fromS, double toS) {
-    return night.steering.startS().least(fromS, toS) > toS + Night.REACTION_S
-        && !night.faults.onSchedulersClock(fromS - Night.FAILOVER_S, toS);
+  private static boolean isBeforeStart(RunEvidence night, double fromS, double toS) {
+    return night.steering.startS().least(fromS, toS) > toS + RunEvidence.REACTION_S
+        && !night.faults.onSchedulersClock(fromS - RunEvidence.FAILOVER_S, toS);
   }
 
   /** The earliest that it can have been admitted, as faults may hold up the word of that. */
-  static double admittedSinceS(Night night, Event.Receiving start) {
-    double sinceS = start.atS() - Night.REACTION_S;
+  static double admittedSinceS(RunEvidence night, Event.Receiving start) {
+    double sinceS = start.atS() - RunEvidence.REACTION_S;
     for (Range<Double> held :
         night
             .faults

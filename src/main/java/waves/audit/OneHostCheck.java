@@ -26,16 +26,16 @@ final class OneHostCheck {
   }
 
   final Findings findings;
-  private final Night night;
+  private final RunEvidence night;
   private final boolean wholeEvidence;
   private final Multiset<Breach> breaches = EnumMultiset.create(Breach.class);
   private int excusedPauses;
   private double longestExcusedS;
 
-  OneHostCheck(Night night) {
+  OneHostCheck(RunEvidence night) {
     this.night = night;
-    wholeEvidence = night.gaps.in(Gaps.Kind.GUESTS).isEmpty();
-    findings = new Findings(night.gaps.in(Gaps.Kind.GUESTS));
+    wholeEvidence = night.gaps.in(EvidenceGaps.Kind.GUESTS).isEmpty();
+    findings = new Findings(night.gaps.in(EvidenceGaps.Kind.GUESTS));
     for (GuestHistory guest : night.guests()) {
       if (guest.runs.isEmpty()) {
         if (night.behind(guest.vm().host())) {
@@ -172,10 +172,10 @@ final class OneHostCheck {
     }
   }
 
-  static double limitS(Night night, GuestHistory guest, Pause pause) {
+  static double limitS(RunEvidence night, GuestHistory guest, Pause pause) {
     return night
         .steering
         .maxDowntimeS(guest.vm())
-        .most(pause.stopS() - Night.REACTION_S, pause.resumeS());
+        .most(pause.stopS() - RunEvidence.REACTION_S, pause.resumeS());
   }
 }

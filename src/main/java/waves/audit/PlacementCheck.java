@@ -20,12 +20,12 @@ import waves.site.Vm;
 final class PlacementCheck {
   private PlacementCheck() {}
 
-  static Findings check(Night night) {
-    var findings = new Findings(night.gaps.in(Gaps.Kind.GUESTS));
+  static Findings check(RunEvidence night) {
+    var findings = new Findings(night.gaps.in(EvidenceGaps.Kind.GUESTS));
     ListMultimap<String, GuestHistory> spread = ArrayListMultimap.create();
     night.guests().forEach(guest -> spread.put(guest.vm().spreadGroup(), guest));
     spread.removeAll("");
-    var places = new Places(night);
+    var places = new TakenPlaces(night);
     for (GuestHistory guest : night.guests()) {
       Vm vm = guest.vm();
       guest.receivings.forEach(
@@ -52,8 +52,8 @@ final class PlacementCheck {
 
   /** A VM that has stopped keeps its memory and its distance. */
   private static void checkPlace(
-      Night night,
-      Places places,
+      RunEvidence night,
+      TakenPlaces places,
       GuestHistory guest,
       Event.Receiving start,
       List<GuestHistory> mates,
@@ -63,7 +63,7 @@ final class PlacementCheck {
     double takenBytes =
         places
             .on(to.name(), fromS, start.atS())
-            .map(Places.Place::guest)
+            .map(TakenPlaces.Place::guest)
             .distinct()
             .filter(other -> !other.equals(guest))
             .filter(other -> mustTakeMemory(night, other, to.name(), fromS, start.atS()))
@@ -84,7 +84,8 @@ final class PlacementCheck {
         .filter(mate -> !mate.equals(guest))
         .flatMap(mate -> places.keptBy(mate, fromS, start.atS()))
         .filter(kept -> areNear(guest.vm(), to, night.host(kept.stay().host)))
-        .filter(_ -> Splits.perhapsKnown(night, guest, fromS, start.atS()).findAny().isEmpty())
+        .filter(
+            _ -> SplitPeriods.perhapsKnown(night, guest, fromS, start.atS()).findAny().isEmpty())
         .forEach(kept ->
             findings.lack(
                 "at %.3f s %s was sent to %s, too near the place that %s keeps on %s",
@@ -100,14 +101,14 @@ final class PlacementCheck {
    * must have heard from either the host of that start or this one.
    */
   private static boolean mustTakeMemory(
-      Night night, GuestHistory guest, String host, double fromS, double toS) {
+      RunEvidence night, GuestHistory guest, String host, double fromS, double toS) {
     return !guest.wasShutOff(fromS, toS)
         && guest
             .startsBy(fromS)
             .allMatch(start ->
                 Stream.of(start.host(), host)
-                    .anyMatch(
-                        one -> night.faults.heardByS(one, start.atS(), Night.REACTION_S) <= fromS));
+                    .anyMatch(one ->
+                        night.faults.heardByS(one, start.atS(), RunEvidence.REACTION_S) <= fromS));
   }
 
   /** Whether the two hosts are too near for this VM and another of its spread group. */
@@ -119,7 +120,7 @@ final class PlacementCheck {
 
   /** Names a mate that ran nearby then, and that the cluster had had time to notice. */
   private static String neighbour(
-      Night night, GuestHistory guest, Host to, double atS, List<GuestHistory> mates) {
+      RunEvidence night, GuestHistory guest, Host to, double atS, List<GuestHistory> mates) {
     for (GuestHistory mate : mates) {
       boolean known =
           mate.boots.stream()
@@ -141,7 +142,7 @@ final class PlacementCheck {
     return "";
   }
 
-  private static boolean isSplit(Night night, GuestHistory guest, Pause move) {
-    return Splits.around(night, guest, move.stopS(), move.stopS()).findAny().isPresent();
+  private static boolean isSplit(RunEvidence night, GuestHistory guest, Pause move) {
+    return SplitPeriods.around(night, guest, move.stopS(), move.stopS()).findAny().isPresent();
   }
 }

@@ -25,8 +25,8 @@ final class ProgressCheck {
 
   private ProgressCheck() {}
 
-  static Findings check(Night night) {
-    var findings = new Findings(night.gaps.in(Gaps.Kind.CLIENTS, Gaps.Kind.GUESTS));
+  static Findings check(RunEvidence night) {
+    var findings = new Findings(night.gaps.in(EvidenceGaps.Kind.CLIENTS, EvidenceGaps.Kind.GUESTS));
     if (!night.acknowledged) {
       findings.doubt("no client recorded an acknowledged request");
     }
@@ -35,7 +35,7 @@ final class ProgressCheck {
     }
     var hindsight = new Hindsight(night);
     var chatter = new ChatterLoad(night);
-    var targeted = TargetedMoves.of(night);
+    var targeted = PossibleTargetedMoves.of(night);
     boolean stalled = stalled(night);
     double calmSinceS = calmSinceS(night);
     for (GuestHistory guest : night.guests()) {
@@ -63,7 +63,7 @@ final class ProgressCheck {
         if (night.closed
             && !guest.boots.isEmpty()
             && night.endS
-                <= night.faults.heardByS(guest.hostAt(bootedS), bootedS, Night.REACTION_S)) {
+                <= night.faults.heardByS(guest.hostAt(bootedS), bootedS, RunEvidence.REACTION_S)) {
           continue; // The halls were changed before the cluster had to find it.
         }
         findings.doubt("%s has not moved, and no client read why", vm);
@@ -112,7 +112,7 @@ final class ProgressCheck {
    * The halls that are surely open to a guest that is still to move, or null if it need not move.
    * There are none where requests differ, or its windows may count from either's time.
    */
-  private static @Nullable List<String> dueIn(Night night, GuestHistory guest) {
+  private static @Nullable List<String> dueIn(RunEvidence night, GuestHistory guest) {
     var drains = new Drains(night);
     double endS = night.endS;
     List<Set<String>> wishes = new ArrayList<>();
@@ -156,7 +156,7 @@ final class ProgressCheck {
   }
 
   /** Since when, in the last hour, nothing from outside can have ended an attempt. */
-  private static double calmSinceS(Night night) {
+  private static double calmSinceS(RunEvidence night) {
     double sinceS = Math.max(night.endS - RETRYING_S, night.faults.lastEndS());
     for (Event event : night.interventions) {
       sinceS = Math.max(sinceS, event.atS());
@@ -164,10 +164,10 @@ final class ProgressCheck {
     return sinceS;
   }
 
-  private static boolean stalled(Night night) {
+  private static boolean stalled(RunEvidence night) {
     double sinceS = night.endS - STALL_S;
     return sinceS > night.startS
-        && night.gaps.in(Gaps.Kind.LINKS).isEmpty()
+        && night.gaps.in(EvidenceGaps.Kind.LINKS).isEmpty()
         && !night.faults.any(sinceS, night.endS)
         && night.steering.paused().most(sinceS, night.endS) == 0
         && night.steering.startS().most(sinceS, night.endS) < sinceS
@@ -176,7 +176,7 @@ final class ProgressCheck {
   }
 
   /** A drain's moves may cross the other way, or stay within a hall. */
-  private static boolean isStillElsewhere(Night night, double sinceS) {
+  private static boolean isStillElsewhere(RunEvidence night, double sinceS) {
     return night.links.stream().allMatch(link -> link.back().bytes(sinceS, night.endS) < 1)
         && night.connections.values().stream()
             .noneMatch(one ->

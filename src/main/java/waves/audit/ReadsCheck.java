@@ -22,7 +22,7 @@ final class ReadsCheck {
   private ReadsCheck() {}
 
   /** Adds the reads that crossed a link, or passed their storage's limit. */
-  static Findings keepsLimits(Night night, Findings findings) {
+  static Findings keepsLimits(RunEvidence night, Findings findings) {
     Map<String, Store> stores = Maps.uniqueIndex(night.site.stores(), Store::name);
     Map<Span, Double> sums = new LinkedHashMap<>();
     for (Event.DiskRead read : night.diskReads) {
@@ -58,7 +58,7 @@ final class ReadsCheck {
   }
 
   /** Adds the disks that were read for guests which may not be compressed. */
-  static Findings keepsOptOuts(Night night, Findings findings) {
+  static Findings keepsOptOuts(RunEvidence night, Findings findings) {
     Set<String> read = night.diskReads.stream().map(Event.DiskRead::vm).collect(Collectors.toSet());
     night.site.vms().stream()
         .filter(vm -> !night.site.mayCompress(vm) && read.contains(vm.name()))
@@ -69,7 +69,7 @@ final class ReadsCheck {
   }
 
   /** The memory that crossed as references in the night. */
-  static double referredBytes(Night night) {
+  static double referredBytes(RunEvidence night) {
     return night.diskReads.stream()
         .filter(read -> read.referred() && read.atS() > night.startS && read.atS() <= night.endS)
         .mapToDouble(Event.DiskRead::bytes)

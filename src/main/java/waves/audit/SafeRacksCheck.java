@@ -26,7 +26,7 @@ final class SafeRacksCheck {
 
   private record Copy(GuestHistory guest, Stay stay) {}
 
-  private final Night night;
+  private final RunEvidence night;
   private final Findings findings;
   private final ListMultimap<Rack, Copy> copies = ArrayListMultimap.create();
   private final Set<Copy> reported = new HashSet<>();
@@ -34,7 +34,7 @@ final class SafeRacksCheck {
   private final Set<DiskHistory> reportedDisks = new HashSet<>();
   private final ListMultimap<String, Copy> copiesByHost = ArrayListMultimap.create();
 
-  private SafeRacksCheck(Night night, Findings findings) {
+  private SafeRacksCheck(RunEvidence night, Findings findings) {
     this.night = night;
     this.findings = findings;
     Map<String, Rack> racks = new HashMap<>();
@@ -49,9 +49,11 @@ final class SafeRacksCheck {
     copies.values().forEach(copy -> copiesByHost.put(copy.stay.host, copy));
   }
 
-  static Findings check(Night night) {
+  static Findings check(RunEvidence night) {
     var check =
-        new SafeRacksCheck(night, new Findings(night.gaps.in(Gaps.Kind.GUESTS, Gaps.Kind.CLIENTS)));
+        new SafeRacksCheck(
+            night,
+            new Findings(night.gaps.in(EvidenceGaps.Kind.GUESTS, EvidenceGaps.Kind.CLIENTS)));
     if (night.racksReads.isEmpty() && !night.closed) {
       check.findings.doubt("no client read which racks are safe");
     }
@@ -63,7 +65,7 @@ final class SafeRacksCheck {
   }
 
   /** Adds what the whole run shows of the hosts that drains called empty. */
-  static Findings withEmptyHosts(Night run, Findings findings) {
+  static Findings withEmptyHosts(RunEvidence run, Findings findings) {
     var check = new SafeRacksCheck(run, findings);
     for (Event.DrainsRead read : run.drainsReads) {
       read.drains()
@@ -146,7 +148,7 @@ final class SafeRacksCheck {
       if (disk.inUseAt(read.sentS()).store().equals(store.name())
           && disk.inUseAt(read.atS()).store().equals(store.name())
           && !guest.runs.isEmpty()
-          && !guest.wasDead(read.sentS() - Night.REACTION_S, read.atS())
+          && !guest.wasDead(read.sentS() - RunEvidence.REACTION_S, read.atS())
           && reportedDisks.add(disk)) {
         findings.lack(
             "at %.3f s %s was called safe, while its store %s served a disk of %s",
@@ -161,7 +163,7 @@ final class SafeRacksCheck {
     return copy.guest.boots.stream()
             .anyMatch(boot ->
                 boot.host().equals(copy.stay.host) && readS < boot.atS() && boot.atS() < atS)
-        && Splits.perhapsKnown(night, copy.guest, atS, atS).findAny().isPresent();
+        && SplitPeriods.perhapsKnown(night, copy.guest, atS, atS).findAny().isPresent();
   }
 
   /** Whether the answer says so, or files have dropped the host. */
@@ -206,7 +208,7 @@ final class SafeRacksCheck {
       boolean sends =
           switch (request.action()) {
             case MOVE_BACK, INCLUDE -> named;
-            case MOVE_TO -> named && TargetedMoves.of(night).leadsTo(request, read.hall());
+            case MOVE_TO -> named && PossibleTargetedMoves.of(night).leadsTo(request, read.hall());
             case REBALANCE -> request.names().stream().allMatch(read.hall()::equals);
             case DRAIN ->
                 night.drains.stream()

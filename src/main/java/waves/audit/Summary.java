@@ -56,7 +56,7 @@ public record Summary(
     double peakBudgetShare,
     double bytesPerRealByte,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<Drain> drains,
-    Map<String, Verdict> promises,
+    Map<String, PromiseVerdict> promises,
     OneHost oneHost,
     Map<String, List<String>> findings) {
 
@@ -92,7 +92,7 @@ public record Summary(
   public record Blocked(String vm, String reason) {}
 
   public boolean allHeld() {
-    return promises.values().stream().allMatch(verdict -> verdict == Verdict.HELD);
+    return promises.values().stream().allMatch(verdict -> verdict == PromiseVerdict.HELD);
   }
 
   public void write(Path runDir) throws IOException {

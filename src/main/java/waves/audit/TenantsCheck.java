@@ -17,8 +17,8 @@ final class TenantsCheck {
 
   private TenantsCheck() {}
 
-  static Findings check(Night night) {
-    var findings = new Findings(night.gaps.in(Gaps.Kind.LINKS, Gaps.Kind.GUESTS));
+  static Findings check(RunEvidence night) {
+    var findings = new Findings(night.gaps.in(EvidenceGaps.Kind.LINKS, EvidenceGaps.Kind.GUESTS));
     for (LinkHistory link : night.links) {
       if (link.recorded()) {
         checkRoom(night, link, link.forth(), findings);
@@ -32,7 +32,8 @@ final class TenantsCheck {
     return findings;
   }
 
-  private static void checkRoom(Night night, LinkHistory link, Traffic traffic, Findings findings) {
+  private static void checkRoom(
+      RunEvidence night, LinkHistory link, LinkBytes traffic, Findings findings) {
     double burstBytes = BURST_S * night.site.budgetBytesPerS(link.link());
     double lagS = 2 * night.world.counterRefreshS().getOrDefault(link.link().name(), 0.0);
     // Peaks that come back quickly are not unannounced, where live counters show them.
@@ -43,10 +44,10 @@ final class TenantsCheck {
     for (double fromS = aheadSinceS; fromS < night.endS; fromS += STEP_S) {
       double toS = fromS + STEP_S;
       // A new leader has seen none of the earlier peaks.
-      boolean newLeader = night.faults.onLeader(fromS - Night.FAILOVER_S, fromS);
+      boolean newLeader = night.faults.onLeader(fromS - RunEvidence.FAILOVER_S, fromS);
       Total known = newLeader ? link.free() : lasting;
       // A raised budget counts at once, also while tenants that have just come are not yet seen.
-      double sinceS = fromS - (newLeader ? Night.FAILOVER_S : Night.REACTION_S) - lagS;
+      double sinceS = fromS - (newLeader ? RunEvidence.FAILOVER_S : RunEvidence.REACTION_S) - lagS;
       double left = Math.min(known.highestRate(sinceS, toS), link.share().highestRate(sinceS, toS));
       allowedBytes += link.room().flowWithFloor(fromS, toS, left);
       double excessBytes = traffic.latest().upTo(toS) - allowedBytes - leastLead;
@@ -64,13 +65,13 @@ final class TenantsCheck {
     }
   }
 
-  private static void checkThrottles(Night night, GuestHistory guest, Findings findings) {
+  private static void checkThrottles(RunEvidence night, GuestHistory guest, Findings findings) {
     for (GuestHistory.Throttle span : guest.throttles) {
       Setting limit = night.steering.maxThrottle(guest.vm());
       double allowed =
           Math.min(
-              limit.most(span.fromS() - Night.REACTION_S, span.fromS()),
-              limit.most(span.toS() - Night.REACTION_S, span.toS()));
+              limit.most(span.fromS() - RunEvidence.REACTION_S, span.fromS()),
+              limit.most(span.toS() - RunEvidence.REACTION_S, span.toS()));
       if (span.throttle() > allowed + 1e-9) {
         findings.breach(
             "%s was throttled by %.0f%% from %.1f s, past its limit of %.0f%%",

@@ -6,7 +6,7 @@ import waves.site.Link;
 import waves.site.Site;
 
 /** What a night's evidence shows over time, for reports. Times are on the evidence's clock. */
-public record Timeline(Night night) {
+public record Timeline(RunEvidence night) {
   /** One link's mean bytes a second in a span, in the migration's direction. */
   public record Load(double migration, double chatter, double tenants, double budget) {}
 

@@ -20,8 +20,8 @@ import waves.site.Moment;
 final class WindowsCheck {
   private WindowsCheck() {}
 
-  static Findings check(Night night) {
-    var findings = new Findings(night.gaps.in(Gaps.Kind.GUESTS, Gaps.Kind.CLIENTS));
+  static Findings check(RunEvidence night) {
+    var findings = new Findings(night.gaps.in(EvidenceGaps.Kind.GUESTS, EvidenceGaps.Kind.CLIENTS));
     for (GuestHistory guest : night.guests()) {
       for (Pause move : guest.pauses) {
         List<GuestHistory> alive =
@@ -30,7 +30,7 @@ final class WindowsCheck {
                 .filter(mate -> mate.equals(guest) || !hadDied(mate, move.stopS()))
                 .toList();
         boolean held =
-            move.lengthS() > Night.FAILOVER_S
+            move.lengthS() > RunEvidence.FAILOVER_S
                 && night.heldUpS(guest, move.from(), move.stopS(), move.resumeS()) > 0;
         if (move.moved()
             && !alive.isEmpty()
@@ -59,10 +59,10 @@ final class WindowsCheck {
    * Unless something unforeseen came between, the split must be one that no move began, and must
    * end in the hall that the guest goes to.
    */
-  private static boolean joinsItsGroup(Night night, GuestHistory guest, Pause move) {
+  private static boolean joinsItsGroup(RunEvidence night, GuestHistory guest, Pause move) {
     String hall = night.hall(move.to());
     return !night.hall(move.from()).equals(hall)
-        && Splits.around(night, guest, move.stopS(), move.stopS())
+        && SplitPeriods.around(night, guest, move.stopS(), move.stopS())
             .anyMatch(split ->
                 wasUpset(night, guest, split)
                     || (split.inherited()
@@ -72,8 +72,8 @@ final class WindowsCheck {
   }
 
   /** By a fault, a command, a link's tenants, or a change in a member. */
-  private static boolean wasUpset(Night night, GuestHistory guest, Splits.Split split) {
-    double fromS = split.fromS() - Night.FAILOVER_S;
+  private static boolean wasUpset(RunEvidence night, GuestHistory guest, SplitPeriods.Split split) {
+    double fromS = split.fromS() - RunEvidence.FAILOVER_S;
     double toS = split.toS();
     double worldFromS = fromS - night.worldZeroS;
     return night.faults.any(fromS, toS)
@@ -104,7 +104,7 @@ final class WindowsCheck {
    * When the clocks that its windows may count by began: the evacuation's, and that of each drain
    * which may have asked for the move, or for the one that it undoes.
    */
-  private static List<Range<Double>> clocks(Night night, GuestHistory guest, Pause move) {
+  private static List<Range<Double>> clocks(RunEvidence night, GuestHistory guest, Pause move) {
     List<Range<Double>> clocks = new ArrayList<>();
     clocks.add(Range.closed(earliestZeroS(night), latestZeroS(night, move.resumeS())));
     var drains = new Drains(night);
@@ -120,7 +120,8 @@ final class WindowsCheck {
         .forEach(drain -> clocks.addAll(clocksOfDrain(night, drain.asked)));
     moves.stream()
         .flatMap(one ->
-            TargetedMoves.of(night).mayAsk(guest.vm().name(), one.to(), one.stopS(), one.resumeS()))
+            PossibleTargetedMoves.of(night)
+                .mayAsk(guest.vm().name(), one.to(), one.stopS(), one.resumeS()))
         .forEach(asked ->
             clocks.addAll(
                 asked.action() == Action.DRAIN
@@ -140,8 +141,8 @@ final class WindowsCheck {
   /**
    * A drain keeps the clock of the evacuation that had VMs left when it was asked for, if one had.
    */
-  private static List<Range<Double>> clocksOfDrain(Night night, Request asked) {
-    Night then =
+  private static List<Range<Double>> clocksOfDrain(RunEvidence night, Request asked) {
+    RunEvidence then =
         requireNonNullElse(night.run, night).evacuations.reversed().stream()
             .filter(one -> one.changedS <= asked.atS())
             .findFirst()
@@ -157,7 +158,7 @@ final class WindowsCheck {
     }
     if (then.due().stream()
         .noneMatch(one ->
-            then.behind(one.hostAt(atS + Night.REACTION_S))
+            then.behind(one.hostAt(atS + RunEvidence.REACTION_S))
                 && !one.wasDead(sentS, atS)
                 && one.stopsDuring(sentS, atS).isEmpty()
                 && then.steering.wanted(one.vm()).least(sentS, atS) > 0)) {
@@ -167,7 +168,7 @@ final class WindowsCheck {
   }
 
   /** Whether all these VMs' windows may have opened by then. */
-  static boolean hasOpened(Night night, List<GuestHistory> unit, double byS) {
+  static boolean hasOpened(RunEvidence night, List<GuestHistory> unit, double byS) {
     return hasOpened(unit, byS, earliestZeroS(night));
   }
 
@@ -178,7 +179,7 @@ final class WindowsCheck {
   }
 
   /** Whether the window of one of these VMs had surely closed by then. */
-  static boolean hasClosed(Night night, List<GuestHistory> unit, double byS) {
+  static boolean hasClosed(RunEvidence night, List<GuestHistory> unit, double byS) {
     return hasClosed(unit, byS, latestZeroS(night, byS));
   }
 
@@ -193,7 +194,7 @@ final class WindowsCheck {
   }
 
   /** The log took the first evacuation at some time between its sending and its answer. */
-  private static double earliestZeroS(Night night) {
+  private static double earliestZeroS(RunEvidence night) {
     return night.requests.stream()
         .filter(WindowsCheck::evacuates)
         .mapToDouble(Request::sentS)
@@ -201,7 +202,7 @@ final class WindowsCheck {
   }
 
   /** A later one starts the clock afresh if it follows a change of the start, or the deadline. */
-  private static double latestZeroS(Night night, double untilS) {
+  private static double latestZeroS(RunEvidence night, double untilS) {
     double zeroS = night.startS;
     double deadlineS = night.site.evacuation().deadlineEpochMs((long) (zeroS * 1000)) / 1000.0;
     boolean rescheduled = false;

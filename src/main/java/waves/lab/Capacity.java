@@ -10,8 +10,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import waves.control.Tuning;
+import waves.lab.cluster.LabLayout;
 import waves.lab.cluster.LabPlan;
-import waves.lab.cluster.Layout;
 import waves.lab.qemu.Emulation;
 import waves.site.BadInput;
 import waves.site.Site;
@@ -68,7 +68,7 @@ record Capacity(double cores, long memoryMib, long threads, long files) {
 
   /** What this machine's share of a lab needs, where the links carry so much. */
   static Capacity neededBy(LabPlan plan, double realBytesPerS, double framesPerS) {
-    Layout layout = plan.layout();
+    LabLayout layout = plan.layout();
     long agents = layout.agentsHere().size();
     long schedulers = layout.schedulersHere().size();
     long standIns = (long) layout.hypervisorsHere().size() + layout.linksHere().size();

@@ -17,9 +17,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import waves.audit.evidence.Event;
 import waves.lab.cluster.Cluster;
-import waves.lab.cluster.Guests;
-import waves.lab.cluster.Node;
-import waves.lab.cluster.Survivors;
+import waves.lab.cluster.GuestLocations;
+import waves.lab.cluster.LabProcess;
+import waves.lab.cluster.RunningProcesses;
 import waves.lab.fault.OutsideFault;
 import waves.site.BadInput;
 import waves.site.Host;
@@ -35,14 +35,14 @@ final class HallChanges implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(10);
 
   private final Cluster cluster;
-  private final Guests guests;
+  private final GuestLocations guests;
   private final Consumer<Event> evidence;
   private final ServerSocketChannel listener;
 
   /** By host that is off, the number of that fault. */
   private final Map<String, Integer> off = new HashMap<>();
 
-  HallChanges(Cluster cluster, Guests guests, Consumer<Event> evidence) throws IOException {
+  HallChanges(Cluster cluster, GuestLocations guests, Consumer<Event> evidence) throws IOException {
     this.cluster = cluster;
     this.guests = guests;
     this.evidence = evidence;
@@ -116,7 +116,7 @@ final class HallChanges implements AutoCloseable {
   }
 
   private void powerOff(String host) throws IOException {
-    Node agent = agent(host);
+    LabProcess agent = agent(host);
     if (off.containsKey(host)) {
       return;
     }
@@ -127,11 +127,11 @@ final class HallChanges implements AutoCloseable {
             nowS(), id, "power off", Event.Scope.HYPERVISORS, List.of(host), List.of()));
     cluster.consoles().tellAll("die", host, FOR_EVER_S);
     cluster.processes().kill(List.of(agent.id()));
-    Survivors.end(cluster.processes().find(agent).stream().toList(), Duration.ZERO);
+    RunningProcesses.end(cluster.processes().find(agent).stream().toList(), Duration.ZERO);
   }
 
   private void powerOn(String host) throws IOException {
-    Node agent = agent(host);
+    LabProcess agent = agent(host);
     Integer id = off.remove(host);
     if (id != null) {
       cluster.consoles().tellAll("die", host, 0);
@@ -152,9 +152,9 @@ final class HallChanges implements AutoCloseable {
         .orElseThrow(() -> new BadInput("this lab has no host " + name));
   }
 
-  private Node agent(String host) {
+  private LabProcess agent(String host) {
     return cluster.processes().servers().stream()
-        .filter(node -> node.role() == Node.Role.AGENT && node.name().equals(host))
+        .filter(node -> node.role() == LabProcess.Role.AGENT && node.name().equals(host))
         .findAny()
         .orElseThrow(() -> new BadInput("this lab has no host " + host));
   }

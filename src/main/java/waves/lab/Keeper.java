@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import waves.lab.cluster.LabPlan;
 import waves.lab.cluster.Nodes;
 import waves.lab.cluster.RunFolder;
-import waves.lab.cluster.Survivors;
+import waves.lab.cluster.RunningProcesses;
 import waves.lab.cluster.Watcher;
 import waves.site.BadInput;
 
@@ -53,7 +53,7 @@ public final class Keeper {
             .start();
     var ready = new AtomicBoolean();
     Runnable abandon =
-        () -> Survivors.end(ready.get() ? List.of() : List.of(keeper.toHandle()), GRACE);
+        () -> RunningProcesses.end(ready.get() ? List.of() : List.of(keeper.toHandle()), GRACE);
     Runtime.getRuntime().addShutdownHook(new Thread(abandon));
     try (BufferedReader lines = keeper.inputReader(UTF_8)) {
       for (String line = lines.readLine(); line != null; line = lines.readLine()) {
@@ -94,11 +94,11 @@ public final class Keeper {
     if (!folder.isLab()) {
       throw new BadInput(out + " is not the folder of a lab");
     }
-    List<ProcessHandle> all = Survivors.of(folder);
-    Survivors.end(
-        all.stream().filter(each -> Survivors.arguments(each).contains(KEEPER_TAG)).toList(),
+    List<ProcessHandle> all = RunningProcesses.of(folder);
+    RunningProcesses.end(
+        all.stream().filter(each -> RunningProcesses.arguments(each).contains(KEEPER_TAG)).toList(),
         GRACE);
-    Survivors.end(Survivors.of(folder), ORPHAN_GRACE);
+    RunningProcesses.end(RunningProcesses.of(folder), ORPHAN_GRACE);
     return all.size();
   }
 }

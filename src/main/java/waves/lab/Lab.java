@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 import waves.control.proto.Evacuate;
 import waves.lab.LabSettings.Chaos;
 import waves.lab.cluster.Cluster;
+import waves.lab.cluster.LabLayout;
 import waves.lab.cluster.LabPlan;
-import waves.lab.cluster.Layout;
 import waves.lab.cluster.Watcher;
 import waves.simulation.ScriptedCommand;
 import waves.site.BadInput;
@@ -62,7 +62,7 @@ public final class Lab {
           cluster.awaitReady();
           watcher.note("Ready after %.0f s.".formatted(nowS() - startedS));
           try (var observer = new Observer(cluster)) {
-            new Evacuation(cluster, observer, watcher, settings.shrink(), chaos)
+            new LabOperator(cluster, observer, watcher, settings.shrink(), chaos)
                 .run(options, prepareS, commands);
           }
         });
@@ -96,7 +96,7 @@ public final class Lab {
 
   /** On Ctrl-C or SIGTERM, lets the witnesses close their records before this process ends. */
   private static void with(LabPlan plan, Watcher watcher, Use use) throws IOException {
-    Layout layout = plan.layout();
+    LabLayout layout = plan.layout();
     watcher.note(
         "Starting %d schedulers, %d agents and %d links; one real byte stands for %d."
             .formatted(

@@ -8,8 +8,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.control.Tuning;
 import waves.lab.cluster.Jvms;
+import waves.lab.cluster.LabLayout;
 import waves.lab.cluster.LabPlan;
-import waves.lab.cluster.Layout;
 import waves.lab.cluster.Machines;
 import waves.lab.cluster.RunFolder;
 import waves.lab.qemu.Emulation;
@@ -69,7 +69,7 @@ public record LabSettings(
       qemu.require(shrunk);
     }
     Capacity machine = Capacity.ofThisMachine();
-    Layout layout = Layout.of(shrunk, schedulers, machines);
+    LabLayout layout = LabLayout.of(shrunk, schedulers, machines);
 
     var scales = new Scale(shrunk, likelyMarginS());
     int cores =

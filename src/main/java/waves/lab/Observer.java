@@ -17,11 +17,11 @@ import waves.audit.evidence.EvidenceWriter;
 import waves.lab.client.ByHand;
 import waves.lab.client.Client;
 import waves.lab.cluster.Cluster;
-import waves.lab.cluster.Guests;
+import waves.lab.cluster.GuestLocations;
+import waves.lab.cluster.LabLayout;
 import waves.lab.cluster.LabPlan;
-import waves.lab.cluster.Layout;
 import waves.lab.cluster.Watcher;
-import waves.lab.fault.Injector;
+import waves.lab.fault.LabFaultInjector;
 import waves.lab.fault.Sentry;
 import waves.scheduler.api.Action;
 import waves.scheduler.api.ApiClient;
@@ -44,7 +44,7 @@ final class Observer implements AutoCloseable {
   }
 
   final EvidenceWriter evidence;
-  final Guests guests;
+  final GuestLocations guests;
 
   /** Hears what the hypervisors and the clients record. */
   volatile Consumer<Event> listener = _ -> {};
@@ -89,7 +89,7 @@ final class Observer implements AutoCloseable {
   /** Says which witnesses must leave a record. */
   void declareRun(int shrink) {
     LabPlan plan = cluster.plan();
-    Layout layout = plan.layout();
+    LabLayout layout = plan.layout();
     List<String> names = new ArrayList<>();
     names.add(layout.launcherOn(layout.here()));
     layout.hostMachines().forEach(machine -> names.add(layout.launcherOn(machine)));
@@ -150,7 +150,8 @@ final class Observer implements AutoCloseable {
   void standBy(boolean withFaults, Watcher watcher) throws IOException, InterruptedException {
     double zeroS = awaitAcknowledgement();
     cluster.startNight(zeroS);
-    try (var _ = withFaults ? new Injector(cluster, guests, evidence, watcher, zeroS) : null) {
+    try (var _ =
+        withFaults ? new LabFaultInjector(cluster, guests, evidence, watcher, zeroS) : null) {
       Thread.sleep(Long.MAX_VALUE);
     }
   }

@@ -17,8 +17,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Does a server's handshake arithmetic on a fixed number of threads, so that a crowd of peers
- * leaves it the other cores. The greatest {@link Need} goes first, and within it a handshake that
- * has begun. Idle peers also wait for as long as the server has no use for them.
+ * leaves it the other cores. The greatest {@link DialPriority} goes first, and within it a
+ * handshake that has begun. Idle peers also wait for as long as the server has no use for them.
  */
 public final class HandshakeQueue {
   /** Between idle peers while the server is starting. */
@@ -34,7 +34,8 @@ public final class HandshakeQueue {
 
   static final Duration LONGEST_GAP = Duration.ofMillis(10);
 
-  private record Step(Need need, boolean first, long cameAt, Runnable work) implements Runnable {
+  private record Step(DialPriority need, boolean first, long cameAt, Runnable work)
+      implements Runnable {
     static final Comparator<Step> ORDER =
         Comparator.comparing(Step::need).thenComparing(Step::first).thenComparing(Step::cameAt);
 
@@ -92,7 +93,7 @@ public final class HandshakeQueue {
   }
 
   /** Answers a hello in its turn. */
-  void begin(Need need, long cameAt, TlsStreams.Arithmetic work) throws IOException {
+  void begin(DialPriority need, long cameAt, TlsStreams.Arithmetic work) throws IOException {
     SecureSocket.await(
         () -> {
           if (NANOSECONDS.toMillis(System.nanoTime() - cameAt) > LONGEST_WAIT_MS) {
@@ -103,17 +104,17 @@ public final class HandshakeQueue {
         task -> threads.execute(new Step(need, true, cameAt, task)));
   }
 
-  void resume(Need need, TlsStreams.Arithmetic work) throws IOException {
+  void resume(DialPriority need, TlsStreams.Arithmetic work) throws IOException {
     SecureSocket.await(
         work, task -> threads.execute(new Step(need, false, System.nanoTime(), task)));
   }
 
   /** Holds an idle peer back while the server has no use for it. Returns when the peer came. */
-  long awaitUse(Need need) throws IOException {
+  long awaitUse(DialPriority need) throws IOException {
     long cameAt = System.nanoTime();
-    if (need == Need.STOPPED_GUEST) {
+    if (need == DialPriority.STOPPED_GUEST) {
       anyGuestStopped = true;
-    } else if (need == Need.IDLE) {
+    } else if (need == DialPriority.IDLE) {
       holdBack(cameAt);
     }
     return cameAt;

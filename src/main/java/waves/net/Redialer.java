@@ -33,7 +33,7 @@ public final class Redialer implements Closeable {
   private final SecureSocket.Handler handler;
   private final Semaphore hurried = new Semaphore(0);
   private final Thread thread = Thread.ofVirtual().name("redialer").unstarted(this::run);
-  private volatile Need need;
+  private volatile DialPriority need;
   private volatile List<Address> alternatives = List.of();
 
   /** The address that last worked, or else the first that was given. */
@@ -47,7 +47,7 @@ public final class Redialer implements Closeable {
       @Nullable InetAddress from,
       Address address,
       SecureSocket.Handler handler,
-      Need need) {
+      DialPriority need) {
     this.context = context;
     this.from = from;
     proven = address;
@@ -61,7 +61,7 @@ public final class Redialer implements Closeable {
       @Nullable InetAddress from,
       Address address,
       SecureSocket.Handler handler,
-      Need need) {
+      DialPriority need) {
     var redialer = new Redialer(context, from, address, handler, need);
     redialer.thread.start();
     return redialer;
@@ -71,7 +71,7 @@ public final class Redialer implements Closeable {
    * The greater the need, the more often it tries a closed port, and the further ahead it goes in
    * the server's {@link HandshakeQueue}. Called from one thread.
    */
-  public void setNeed(Need now) {
+  public void setNeed(DialPriority now) {
     boolean greater = now.compareTo(need) < 0;
     need = now;
     if (greater) {
@@ -103,8 +103,8 @@ public final class Redialer implements Closeable {
     Socket tcp = SocketChannel.open().socket();
     hurried.drainPermits();
     idleDial.set(tcp);
-    Need stated = need;
-    if (stated != Need.IDLE) {
+    DialPriority stated = need;
+    if (stated != DialPriority.IDLE) {
       idleDial.set(null);
     }
     try {
@@ -133,10 +133,10 @@ public final class Redialer implements Closeable {
           waitMs = FIRST_WAIT_MS;
         }
       } catch (IOException e) {
-        if (e instanceof ConnectException && need == Need.STOPPED_GUEST) {
+        if (e instanceof ConnectException && need == DialPriority.STOPPED_GUEST) {
           waitMs = STOPPED_WAIT_MS;
         } else if (e instanceof ConnectException
-            && need == Need.MOVING
+            && need == DialPriority.MOVING
             && refusals++ < QUICK_DIALS) {
           waitMs = Math.min(waitMs, MOVING_WAIT_MS);
         }

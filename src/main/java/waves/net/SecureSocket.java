@@ -57,7 +57,7 @@ public final class SecureSocket implements Closeable {
    * @param from the local address to dial from, or null to leave that to the routes
    */
   static SecureSocket dial(
-      SSLContext context, Socket tcp, @Nullable InetAddress from, Address to, Need need)
+      SSLContext context, Socket tcp, @Nullable InetAddress from, Address to, DialPriority need)
       throws IOException {
     try {
       if (from != null) {
@@ -84,7 +84,7 @@ public final class SecureSocket implements Closeable {
   static SecureSocket accept(Supplier<SSLEngine> engines, Socket tcp, HandshakeQueue queue)
       throws IOException {
     TlsStreams streams = streams(tcp);
-    Need need = Need.statedIn(streams.peek());
+    DialPriority need = DialPriority.statedIn(streams.peek());
     long cameAt = queue.awaitUse(need);
     SSLEngine engine = engines.get();
     streams.shakeHands(

@@ -21,7 +21,7 @@ import waves.planner.placement.HostCapacity;
 import waves.planner.work.Blocked;
 import waves.planner.work.Controls;
 import waves.planner.work.Goal;
-import waves.planner.work.Progress;
+import waves.planner.work.ProgressSoFar;
 import waves.planner.work.Unit;
 import waves.site.Hop;
 import waves.site.Vm;
@@ -74,7 +74,7 @@ public final class Amendment {
       Backlog now,
       Map<String, Writes> measured,
       Map<Hop, LinkState> states,
-      Progress progress) {
+      ProgressSoFar progress) {
     Controls before = earlier.backlog().controls();
     if (!before.pacesLike(now.controls())
         || before.startEpochMs() != now.controls().startEpochMs()

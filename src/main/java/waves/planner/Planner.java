@@ -20,9 +20,9 @@ import waves.planner.Forecast.Kind;
 import waves.planner.cost.Backlog;
 import waves.planner.cost.CostModel;
 import waves.planner.cost.Impediments;
-import waves.planner.cost.Job;
-import waves.planner.cost.Job.PlannedMove;
 import waves.planner.cost.PlannedLinks;
+import waves.planner.cost.PlanningJob;
+import waves.planner.cost.PlanningJob.PlannedMove;
 import waves.planner.cost.Predictor;
 import waves.planner.cost.Resources;
 import waves.planner.links.LinkRates;
@@ -46,7 +46,7 @@ import waves.planner.placement.Placement;
 import waves.planner.work.Blocked;
 import waves.planner.work.Goal;
 import waves.planner.work.Obstacle;
-import waves.planner.work.Progress;
+import waves.planner.work.ProgressSoFar;
 import waves.planner.work.Unit;
 import waves.planner.work.Wave;
 import waves.site.HallPair;
@@ -103,18 +103,18 @@ public final class Planner {
   private final SideWork side;
   private final double hallBytes;
   private final double floorS;
-  private final List<Job> jobs = new ArrayList<>();
+  private final List<PlanningJob> jobs = new ArrayList<>();
   private final List<Blocked> immovable = new ArrayList<>();
   private Destinations book;
-  private final Map<Job, Vm> homeless = new LinkedHashMap<>();
-  private List<Job> byStart;
+  private final Map<PlanningJob, Vm> homeless = new LinkedHashMap<>();
+  private List<PlanningJob> byStart;
 
   private Planner(
       Backlog backlog,
       Map<String, Writes> measured,
       Map<Hop, LinkState> states,
       PastMoves pastMoves,
-      Progress progress,
+      ProgressSoFar progress,
       boolean keepHosts) {
     this(
         backlog,
@@ -135,7 +135,7 @@ public final class Planner {
       Map<String, Writes> measured,
       Map<Hop, LinkState> states,
       PastMoves pastMoves,
-      Progress progress,
+      ProgressSoFar progress,
       boolean keepHosts,
       SideWork side) {
     this.side = side;
@@ -155,7 +155,7 @@ public final class Planner {
     this.states = states;
     links = new PlannedLinks(backlog, states);
     Impediments impediments = backlog.allImpediments();
-    for (Job job : Job.of(backlog.withGoals(goals))) {
+    for (PlanningJob job : PlanningJob.of(backlog.withGoals(goals))) {
       List<Blocked> members = hasPath(job) ? impediments.blocking(job) : pathless(job);
       immovable.addAll(members);
       if (members.isEmpty()) {
@@ -170,10 +170,10 @@ public final class Planner {
     jobs.forEach(job -> HallChoice.narrow(job, unplanned, links, predictor));
     route(jobs);
     Stranding.find(jobs, traffic, links, predictor);
-    List<List<Job>> batches = Ordering.arrange(jobs, traffic, links, side);
+    List<List<PlanningJob>> batches = Ordering.arrange(jobs, traffic, links, side);
     HallChoice.choose(batches, traffic, unplanned, links);
     schedule(batches, progress, keepHosts);
-    Set<Job> talkers = Stranding.talkers(byStart, traffic, links);
+    Set<PlanningJob> talkers = Stranding.talkers(byStart, traffic, links);
     if (!talkers.isEmpty() || byStart.stream().anyMatch(job -> job.leads)) {
       rehearse(byStart);
       if (Stranding.promote(byStart, talkers, traffic, predictor())) {
@@ -185,10 +185,11 @@ public final class Planner {
     }
   }
 
-  private void schedule(List<List<Job>> batches, Progress progress, boolean keepHosts) {
-    List<Job> byEnd = Ordering.byEnd(batches, links);
+  private void schedule(
+      List<List<PlanningJob>> batches, ProgressSoFar progress, boolean keepHosts) {
+    List<PlanningJob> byEnd = Ordering.byEnd(batches, links);
     Destinations hosts = place(byEnd, progress.hosts(), keepHosts);
-    List<Job> order = start(byEnd);
+    List<PlanningJob> order = start(byEnd);
     if (homeless.keySet().stream().anyMatch(job -> job.obstacle == null)
         && order.stream().anyMatch(job -> job.late)) {
       // Those that miss their windows give up their room.
@@ -200,14 +201,14 @@ public final class Planner {
   }
 
   /** Keeps the job to the halls to which a path leads, and returns whether there are any. */
-  private boolean hasPath(Job job) {
+  private boolean hasPath(PlanningJob job) {
     return job.narrowTo(hall ->
         job.moves.stream()
             .allMatch(
                 move -> links.topology().paths(new HallPair(move.from.hall(), hall)).length > 0));
   }
 
-  private static List<Blocked> pathless(Job job) {
+  private static List<Blocked> pathless(PlanningJob job) {
     var reason =
         new Obstacle(
             "no path leads from %s to %s; add one to site.yaml"
@@ -229,7 +230,7 @@ public final class Planner {
   private double floorS(Destinations unplanned) {
     Map<HallShares.Demand, Double> bytes = new LinkedHashMap<>();
     Map<String, Double> heldBytes = new HashMap<>();
-    for (Job job : jobs) {
+    for (PlanningJob job : jobs) {
       bytes.merge(HallShares.Demand.of(job), job.sizeBytes(), Double::sum);
       heldBytes.merge(
           job.hall,
@@ -251,14 +252,14 @@ public final class Planner {
    * Sorts the jobs by their starts. Where the order misses a window, the earliest to close go first
    * instead, and those that miss theirs even so are blocked.
    */
-  private List<Job> start(List<Job> all) {
-    List<Job> byEnd = all.stream().filter(not(homeless::containsKey)).toList();
-    for (List<Job> batch : Ordering.batches(byEnd)) {
+  private List<PlanningJob> start(List<PlanningJob> all) {
+    List<PlanningJob> byEnd = all.stream().filter(not(homeless::containsKey)).toList();
+    for (List<PlanningJob> batch : Ordering.batches(byEnd)) {
       if (batch.stream().anyMatch(job -> job.halls.size() > 1 || !job.pair().isLocal())) {
         Rehearsal.playBackwards(batch, traffic, links, resources);
       }
     }
-    List<Job> order = Ordering.sortedByStart(byEnd);
+    List<PlanningJob> order = Ordering.sortedByStart(byEnd);
     if (keepsWindows(order)) {
       return order;
     }
@@ -266,34 +267,34 @@ public final class Planner {
     if (keepsWindows(order)) {
       return order;
     }
-    List<Job> byClose = order;
+    List<PlanningJob> byClose = order;
     CrowdedWindows.thin(byClose, givenUp, () -> late(byClose, STRETCHES[0]));
     return byClose;
   }
 
   /** While some copy would end too near the close of its window, they are begun sooner. */
-  private boolean keepsWindows(List<Job> order) {
+  private boolean keepsWindows(List<PlanningJob> order) {
     order.forEach(job -> job.aheadS = 0);
-    List<Job> late = late(order);
+    List<PlanningJob> late = late(order);
     for (int i = 0; i < STRETCHES.length && order.stream().anyMatch(Planner::isTight); i++) {
       late = late(order, STRETCHES[i]);
     }
     return late.isEmpty();
   }
 
-  private static boolean isTight(Job job) {
+  private static boolean isTight(PlanningJob job) {
     return job.obstacle == null
         && job.waitedForWindow
         && !job.staged
         && job.endS > Ordering.aimS(job);
   }
 
-  private List<Job> late(List<Job> order, double stretch) {
+  private List<PlanningJob> late(List<PlanningJob> order, double stretch) {
     SharedWindows.stagger(order, links, stretch);
     return late(order);
   }
 
-  private List<Job> late(List<Job> order) {
+  private List<PlanningJob> late(List<PlanningJob> order) {
     if (order.stream().allMatch(job -> Double.isInfinite(job.closesS))
         || Double.isInfinite(rehearse(order).timeS())) {
       return List.of();
@@ -319,7 +320,7 @@ public final class Planner {
       Map<String, Writes> measured,
       Map<Hop, LinkState> states,
       PastMoves pastMoves) {
-    return new Planner(backlog, measured, states, pastMoves, Progress.NONE, false).toPlan();
+    return new Planner(backlog, measured, states, pastMoves, ProgressSoFar.NONE, false).toPlan();
   }
 
   /**
@@ -331,7 +332,7 @@ public final class Planner {
       Backlog backlog,
       Map<String, Writes> measured,
       Map<Hop, LinkState> states,
-      Progress progress) {
+      ProgressSoFar progress) {
     var planner = new Planner(backlog, measured, states, PastMoves.NONE, progress, false);
     Plan fresh = planner.toPlan();
     if (progress.hosts().isEmpty() || !planner.mayHaveWorseHosts(fresh)) {
@@ -352,7 +353,7 @@ public final class Planner {
       Map<String, String> booked,
       Map<String, Writes> measured,
       Map<Hop, LinkState> states,
-      Progress progress) {
+      ProgressSoFar progress) {
     return new Planner(
             backlog,
             goals,
@@ -393,7 +394,7 @@ public final class Planner {
             measured,
             states,
             pastMoves,
-            Progress.NONE,
+            ProgressSoFar.NONE,
             false,
             side);
     Site site = backlog.site();
@@ -418,7 +419,7 @@ public final class Planner {
     Map<String, Double> pausesS = new HashMap<>();
     Double overheadS = pastMoves.pauseOverheadS();
     if (overheadS != null) {
-      for (Job job : byStart) {
+      for (PlanningJob job : byStart) {
         double slowestS = job.moves.stream().mapToDouble(move -> move.finalCopyS).max().orElse(0);
         for (PlannedMove move : job.moves) {
           pausesS.put(move.vm.name(), overheadS + (job.staged ? move.finalCopyS : slowestS));
@@ -428,7 +429,8 @@ public final class Planner {
     return pausesS;
   }
 
-  private Destinations place(List<Job> byEnd, Map<String, String> earlier, boolean keepHosts) {
+  private Destinations place(
+      List<PlanningJob> byEnd, Map<String, String> earlier, boolean keepHosts) {
     if (keepHosts) {
       return keep(byEnd, earlier);
     }
@@ -440,8 +442,8 @@ public final class Planner {
    * Places every job, and predicts it again on its hosts. Those that cannot cross choose last. That
    * may show only once they have hosts, so if one that can is left out, all are placed again.
    */
-  private Destinations placeAfresh(List<Job> byEnd) {
-    Set<Job> last = new LinkedHashSet<>();
+  private Destinations placeAfresh(List<PlanningJob> byEnd) {
+    Set<PlanningJob> last = new LinkedHashSet<>();
     byEnd.stream()
         .filter(job -> job.late || (job.obstacle != null && !job.urgent()))
         .forEach(last::add);
@@ -451,7 +453,7 @@ public final class Planner {
       homeless.putAll(
           Placement.place(backlog, fresh, byEnd.stream().filter(not(last::contains)).toList()));
       homeless.putAll(Placement.place(backlog, fresh, List.copyOf(last)));
-      List<Job> placed = settle(byEnd, fresh);
+      List<PlanningJob> placed = settle(byEnd, fresh);
       if (round == MOST_PLACEMENTS
           || homeless.keySet().stream().allMatch(job -> job.obstacle != null)
           || !last.addAll(placed.stream().filter(job -> job.obstacle != null).toList())) {
@@ -461,9 +463,9 @@ public final class Planner {
   }
 
   /** Gives the jobs that can cross their earlier hosts, and the others what room is left. */
-  private Destinations keep(List<Job> byEnd, Map<String, String> earlier) {
+  private Destinations keep(List<PlanningJob> byEnd, Map<String, String> earlier) {
     var kept = new Destinations(backlog, booked);
-    Map<Job, Vm> unplaced = Placement.keep(backlog, kept, byEnd, earlier);
+    Map<PlanningJob, Vm> unplaced = Placement.keep(backlog, kept, byEnd, earlier);
     homeless.clear();
     homeless.putAll(unplaced);
     settle(byEnd, kept);
@@ -471,18 +473,18 @@ public final class Planner {
   }
 
   /** Predicts the jobs that have hosts again on those, and returns them. */
-  private List<Job> settle(List<Job> byEnd, Destinations hosts) {
+  private List<PlanningJob> settle(List<PlanningJob> byEnd, Destinations hosts) {
     byEnd.forEach(job -> job.moves.forEach(move -> move.to = hosts.hostOf(move.vm.name())));
-    List<Job> placed = byEnd.stream().filter(not(homeless::containsKey)).toList();
+    List<PlanningJob> placed = byEnd.stream().filter(not(homeless::containsKey)).toList();
     route(placed);
     return placed;
   }
 
   /** Routes the jobs by the hosts that they have now, and predicts them there. */
-  private void route(List<Job> some) {
+  private void route(List<PlanningJob> some) {
     some.forEach(job -> job.route(resources, backlog));
     side.inParts(some, part -> part.forEach(predictor(1, backlog.site(), links.copy())::predict));
-    for (Job job : some) {
+    for (PlanningJob job : some) {
       job.fitWindow(backlog);
       double neededS = job.inFlight || job.staged ? 0 : job.timeS;
       SwitchWindow window = job.split ? job.window.forRejoining() : job.usableWindow(backlog);
@@ -505,13 +507,13 @@ public final class Planner {
    * work it out: it has copies of the jobs and the links, and all else is only read by now.
    */
   private Supplier<Double> timeS(double doubt, Site site) {
-    Map<Job, Job> copies = new LinkedHashMap<>();
+    Map<PlanningJob, PlanningJob> copies = new LinkedHashMap<>();
     byStart.stream()
         .filter(job -> job.obstacle == null)
         .forEach(job -> copies.put(job, job.unpredictedCopy()));
     copies.forEach((job, copy) ->
         job.follows.stream().map(copies::get).filter(Objects::nonNull).forEach(copy.follows::add));
-    List<Job> movable = List.copyOf(copies.values());
+    List<PlanningJob> movable = List.copyOf(copies.values());
     return () -> {
       var own = new PlannedLinks(backlog, states);
       movable.forEach(predictor(doubt, site, own)::predict);
@@ -521,18 +523,18 @@ public final class Planner {
     };
   }
 
-  private Forecast rehearse(List<Job> order) {
+  private Forecast rehearse(List<PlanningJob> order) {
     Forecast night = Rehearsal.play(order, traffic, links, resources, floorS, pastMoves.startS());
     return SeedForecast.addTo(night, order, backlog, links);
   }
 
   private Plan toPlan() {
     Forecast forecast = rehearse(byStart);
-    ToDoubleFunction<Job> pressingS = SharedWindows.pressingS(byStart);
-    Map<Job, Unit> units = new LinkedHashMap<>();
+    ToDoubleFunction<PlanningJob> pressingS = SharedWindows.pressingS(byStart);
+    Map<PlanningJob, Unit> units = new LinkedHashMap<>();
     Map<String, String> destinations =
         new LinkedHashMap<>(booked.isEmpty() ? Map.of() : book.all());
-    for (Job job : Ordering.sortedByStart(byStart)) {
+    for (PlanningJob job : Ordering.sortedByStart(byStart)) {
       units.put(job, unit(job, pressingS.applyAsDouble(job)));
       for (PlannedMove move : job.moves) {
         Host to = move.to;
@@ -553,7 +555,7 @@ public final class Planner {
         links.room());
   }
 
-  private static Unit unit(Job job, double pressingS) {
+  private static Unit unit(PlanningJob job, double pressingS) {
     return new Unit(
         job.name,
         job.declared,
@@ -576,8 +578,8 @@ public final class Planner {
   }
 
   /** Cuts the night into equal stretches, none shorter than a typical move. */
-  private List<Wave> waves(Map<Job, Unit> units) {
-    List<Job> left =
+  private List<Wave> waves(Map<PlanningJob, Unit> units) {
+    List<PlanningJob> left =
         byStart.stream()
             .filter(job -> job.obstacle == null)
             .sorted(Comparator.comparingDouble(job -> job.startS))
@@ -598,13 +600,13 @@ public final class Planner {
     return List.copyOf(waves);
   }
 
-  private Wave wave(int number, List<Job> members, Map<Job, Unit> units) {
+  private Wave wave(int number, List<PlanningJob> members, Map<PlanningJob, Unit> units) {
     double endS = 0;
     double chatter = 0;
     Map<HallPair, Double> bytes = new LinkedHashMap<>();
     double streamS = 0;
     int vms = 0;
-    for (Job job : members) {
+    for (PlanningJob job : members) {
       endS = Math.max(endS, job.endS);
       chatter = Math.max(chatter, job.chatterBytesPerS);
       if (!job.pair().isLocal()) {
@@ -635,7 +637,7 @@ public final class Planner {
   private List<Blocked> blocked() {
     List<Blocked> blocked = new ArrayList<>(immovable);
     NoRoom noRoom = new NoRoom(backlog, book);
-    for (Job job : jobs) {
+    for (PlanningJob job : jobs) {
       Vm misfit = job.late ? null : homeless.get(job);
       Obstacle reason = misfit != null ? noRoom.obstacle(job, misfit) : job.obstacle;
       Blocked.Cause cause = misfit != null ? Blocked.Cause.NO_ROOM : job.cause();

@@ -15,13 +15,13 @@ import java.util.function.DoubleUnaryOperator;
 import waves.planner.Forecast.Bound;
 import waves.planner.Forecast.Kind;
 import waves.planner.cost.Allocator;
-import waves.planner.cost.Job;
-import waves.planner.cost.Job.PlannedMove;
 import waves.planner.cost.Load;
-import waves.planner.cost.Needs;
 import waves.planner.cost.PlannedLinks;
-import waves.planner.cost.Resource;
+import waves.planner.cost.PlanningJob;
+import waves.planner.cost.PlanningJob.PlannedMove;
+import waves.planner.cost.ResourceCosts;
 import waves.planner.cost.Resources;
+import waves.planner.cost.SharedResource;
 import waves.planner.cost.StartRule;
 import waves.planner.links.LinkRates;
 import waves.planner.links.LinkShares;
@@ -61,10 +61,10 @@ public final class Rehearsal implements StartRule {
   private static final double STARVED_MOVES = 1.5;
 
   /** Stale once its stream has been given another rate. */
-  private record Ending(double atS, Transfer stream) {}
+  private record Ending(double atS, RehearsedMigration stream) {}
 
   /** Stale once one of the rack's moves has ended. */
-  private record Queued(double leftS, Resource rack) {}
+  private record Queued(double leftS, SharedResource rack) {}
 
   /** How the moves between one pair of halls stand. */
   static final class Pair {
@@ -104,16 +104,16 @@ public final class Rehearsal implements StartRule {
   private final WaitingMoves waiting;
 
   /** Those that are ready before their windows open, and take the rate that keeps them so. */
-  private final PriorityQueue<Job> ready =
+  private final PriorityQueue<PlanningJob> ready =
       new PriorityQueue<>(Comparator.comparingDouble(job -> job.opensS));
 
   private final boolean forwards;
 
-  private final List<Transfer> hungry = new ArrayList<>();
-  private final Set<Transfer> running = new LinkedHashSet<>();
+  private final List<RehearsedMigration> hungry = new ArrayList<>();
+  private final Set<RehearsedMigration> running = new LinkedHashSet<>();
 
   /** Those that go raw for now. Their rates and bytes still count as if they were compressed. */
-  private final List<Transfer> raw = new ArrayList<>();
+  private final List<RehearsedMigration> raw = new ArrayList<>();
 
   private double uncompressedBytes;
   private final PriorityQueue<Ending> endings =
@@ -152,14 +152,14 @@ public final class Rehearsal implements StartRule {
 
   /** Nothing is sent until {@code startS}. Later moves get ready while earlier ones copy. */
   static Forecast play(
-      List<Job> byStart,
+      List<PlanningJob> byStart,
       Traffic traffic,
       PlannedLinks links,
       Resources resources,
       double floorS,
       double startS) {
     Rehearsal night = new Rehearsal(traffic, links, resources, true);
-    List<Job> movable = byStart.stream().filter(job -> job.obstacle == null).toList();
+    List<PlanningJob> movable = byStart.stream().filter(job -> job.obstacle == null).toList();
 
     movable.forEach(night::enqueue);
     night.run();
@@ -168,11 +168,11 @@ public final class Rehearsal implements StartRule {
     List<Bound> bounds = night.bounds(movable);
     double streamS =
         movable.stream().flatMap(job -> job.moves.stream()).mapToDouble(PlannedMove::timeS).sum();
-    NightEnd end =
-        NightEnd.of(
+    EvacuationEnd end =
+        EvacuationEnd.of(
             night.spells, bounds, streamS / night.nowS, movable, windowsS(movable), night.nowS);
     double leadS = movable.isEmpty() ? 0 : startS;
-    for (Job job : movable) {
+    for (PlanningJob job : movable) {
       // No move that has a window to keep is parked so that the last ones end together.
       DoubleUnaryOperator at = Double.isFinite(job.closesS) ? atS -> atS : end::at;
       job.startS = leadS + at.applyAsDouble(job.startS);
@@ -204,13 +204,13 @@ public final class Rehearsal implements StartRule {
   }
 
   /** The soonest end that the ports allow, since no move begins before its window lets it. */
-  private static double windowsS(List<Job> jobs) {
+  private static double windowsS(List<PlanningJob> jobs) {
     var later = new Load();
     double endS = 0;
-    for (Job job :
+    for (PlanningJob job :
         jobs.stream()
             .filter(each -> each.releaseS() > 0)
-            .sorted(Comparator.comparingDouble(Job::releaseS).reversed())
+            .sorted(Comparator.comparingDouble(PlanningJob::releaseS).reversed())
             .toList()) {
       for (PlannedMove move : job.moves) {
         later.add(move.ports, move.leftShare * move.bytes);
@@ -225,16 +225,16 @@ public final class Rehearsal implements StartRule {
    * the ends in order. The last moves so end together, and a slow host works from the start.
    */
   static void playBackwards(
-      List<Job> byEnd, Traffic traffic, PlannedLinks links, Resources resources) {
+      List<PlanningJob> byEnd, Traffic traffic, PlannedLinks links, Resources resources) {
     Rehearsal night = new Rehearsal(traffic, links, resources, false);
-    for (Job job : byEnd.reversed()) {
+    for (PlanningJob job : byEnd.reversed()) {
       if (job.obstacle == null) {
         night.chatter.move(job);
         night.enqueue(job);
       }
     }
     night.run();
-    for (Job job : byEnd) {
+    for (PlanningJob job : byEnd) {
       job.startS = job.obstacle == null ? night.nowS - job.endS : job.endS - job.timeS;
     }
   }
@@ -243,7 +243,7 @@ public final class Rehearsal implements StartRule {
    * The dispatcher chooses move by move, so a long unit that is overlapped here may come last in
    * the night, with little beside it. No overlap can lose more than it has saved.
    */
-  private static double doubtS(List<Job> jobs, double starvedS, double nightS) {
+  private static double doubtS(List<PlanningJob> jobs, double starvedS, double nightS) {
     double serialS = jobs.stream().mapToDouble(job -> job.timeS).sum();
     double busyS = Math.min(nightS, serialS);
     double lastS =
@@ -261,7 +261,7 @@ public final class Rehearsal implements StartRule {
    * busy move. So it may idle for a move or two that it is at work beside here.
    */
   private static double starvedS(
-      List<Job> jobs, List<Bound> bounds, PlannedLinks links, double nightS) {
+      List<PlanningJob> jobs, List<Bound> bounds, PlannedLinks links, double nightS) {
     List<PlannedMove> moves = jobs.stream().flatMap(job -> job.moves.stream()).toList();
     double mostS = STARVED_MOVES * moves.stream().mapToDouble(PlannedMove::timeS).max().orElse(0);
     if (mostS <= FLOW_DOUBT * nightS
@@ -273,7 +273,7 @@ public final class Rehearsal implements StartRule {
     for (PlannedMove move : moves) {
       double bytes = move.leftShare * move.bytes;
       Map<String, Double> seconds = bottlenecks.onLinksS(move.ports.halls(), bytes);
-      Needs raw = move.ports.raw();
+      ResourceCosts raw = move.ports.raw();
       for (int i = 0; i < raw.size(); i++) {
         seconds.put(raw.resource(i).toString(), bytes / raw.resource(i).perS());
       }
@@ -287,7 +287,7 @@ public final class Rehearsal implements StartRule {
     return Math.min(busyS, LEAST_DOUBT_S) + FLOW_DOUBT * busyS;
   }
 
-  private void enqueue(Job job) {
+  private void enqueue(PlanningJob job) {
     job.startS = Double.POSITIVE_INFINITY;
     job.copying = job.moves.size();
     job.unsentBytes = job.bytes;
@@ -297,7 +297,7 @@ public final class Rehearsal implements StartRule {
     boolean firstBinds = forwards && job.staged && Double.isFinite(job.closesS);
     for (PlannedMove move : Precedence.ofMembers(job.moves, PlannedMove::timeS, firstBinds)) {
       Pair pair = pairs.computeIfAbsent(move.ports.halls(), _ -> new Pair());
-      var stream = new Transfer(job, move, pair, waiting.size());
+      var stream = new RehearsedMigration(job, move, pair, waiting.size());
 
       carried.add(stream.needs, move.bytes);
       addLeft(stream, move.bytes);
@@ -309,24 +309,24 @@ public final class Rehearsal implements StartRule {
     }
   }
 
-  private void addLeft(Transfer stream, double bytes) {
+  private void addLeft(RehearsedMigration stream, double bytes) {
     left.add(stream.needs, bytes);
     leftLinkBytes += stream.needs.halls().isLocal() ? 0 : bytes;
   }
 
-  private void addToLinks(Transfer stream, double bytes) {
+  private void addToLinks(RehearsedMigration stream, double bytes) {
     if (!stream.needs.halls().isLocal()) {
       linkBytes.merge(stream.needs.halls(), bytes, Double::sum);
     }
   }
 
-  private double leftS(Resource resource) {
+  private double leftS(SharedResource resource) {
     return left.of(resource) / allocator.offered(resource);
   }
 
   private double busiestRackS() {
     while (busiest.element().leftS != leftS(busiest.element().rack)) {
-      Resource rack = busiest.remove().rack;
+      SharedResource rack = busiest.remove().rack;
       busiest.add(new Queued(leftS(rack), rack));
     }
     return busiest.element().leftS;
@@ -337,13 +337,13 @@ public final class Rehearsal implements StartRule {
       return;
     }
     resources.all().stream()
-        .filter(resource -> resource.kind() == Resource.Kind.RACK)
+        .filter(resource -> resource.kind() == SharedResource.Kind.RACK)
         .forEach(rack -> busiest.add(new Queued(leftS(rack), rack)));
     feed();
     while (true) {
       double endS = endings.isEmpty() ? Double.POSITIVE_INFINITY : endings.element().atS;
       double changeS = waiting.nextChangeS();
-      if (ready.peek() instanceof Job first && first.opensS <= Math.min(endS, changeS)) {
+      if (ready.peek() instanceof PlanningJob first && first.opensS <= Math.min(endS, changeS)) {
         pass(first.opensS - nowS);
         hold(ready.remove(), -1);
         commit(first);
@@ -363,11 +363,11 @@ public final class Rehearsal implements StartRule {
 
   /** Takes the rate from the moves that such a unit outranks. */
   private void makeWay(Precedence first) {
-    Set<Transfer> served = new LinkedHashSet<>(hungry);
+    Set<RehearsedMigration> served = new LinkedHashSet<>(hungry);
     served.addAll(running);
     served.removeIf(stream -> !first.outranks(stream.job.precedence));
     hungry.removeAll(served);
-    for (Transfer stream : served) {
+    for (RehearsedMigration stream : served) {
       allocator.release(stream.needs, stream.bytesPerS);
       setRate(stream, 0);
       waiting.resume(stream);
@@ -380,7 +380,7 @@ public final class Rehearsal implements StartRule {
     if (forwards && spanS > 0) {
       record(spanS);
     }
-    for (Transfer stream : raw) {
+    for (RehearsedMigration stream : raw) {
       double moreBytes = spanS * stream.bytesPerS * (1 / stream.needs.packed() - 1);
       uncompressedBytes += moreBytes;
       addToLinks(stream, moreBytes);
@@ -418,11 +418,11 @@ public final class Rehearsal implements StartRule {
     chatter.move(move.node, forwards ? move.ports.halls().to() : move.from.hall());
   }
 
-  private void finish(Transfer stream) {
+  private void finish(RehearsedMigration stream) {
     allocator.release(stream.needs, stream.bytesPerS);
     setRate(stream, 0);
     hungry.remove(stream);
-    Job job = stream.job;
+    PlanningJob job = stream.job;
     // What delays cost a calm guest is in its price, and matters by itself only to a window.
     if (forwards && (Double.isFinite(job.closesS) || job.isBusy()) && stream.fallsBehind(nowS)) {
       hungry.addFirst(stream);
@@ -452,14 +452,14 @@ public final class Rehearsal implements StartRule {
   }
 
   /** Takes the rate that keeps the job ready, or with a sign of -1 gives it back. */
-  private void hold(Job job, int sign) {
+  private void hold(PlanningJob job, int sign) {
     for (PlannedMove move : job.moves) {
       double bytesPerS = Math.min(move.topBytesPerS, HOLD_TIMES * move.writesBytesPerS);
       allocator.charge(move.ports.withLinks(), sign * bytesPerS);
     }
   }
 
-  private void commit(Job job) {
+  private void commit(PlanningJob job) {
     HallPair halls = job.pair();
     double before = job.staged ? job.chatterBytesPerS : chatter.on(halls);
     for (PlannedMove move : job.moves) {
@@ -517,7 +517,7 @@ public final class Rehearsal implements StartRule {
     hungry.removeIf(this::topUp);
     hungry.forEach(stream -> stream.pair.hungry++);
     while (waiting.next(pair -> pair.open && pair.hungry < LOOKAHEAD, nowS)
-        instanceof Transfer stream) {
+        instanceof RehearsedMigration stream) {
       if (!topUp(stream)) {
         hungry.add(stream);
         // What is too little for this move to begin on is of no use to those behind it.
@@ -541,8 +541,8 @@ public final class Rehearsal implements StartRule {
   }
 
   /** As the dispatcher does, where the links have enough left to make that quicker. */
-  private boolean sendRaw(Transfer stream) {
-    Needs needs = stream.needs;
+  private boolean sendRaw(RehearsedMigration stream) {
+    ResourceCosts needs = stream.needs;
     if (!needs.isCompressed() || raw.contains(stream)) {
       return false;
     }
@@ -554,7 +554,7 @@ public final class Rehearsal implements StartRule {
     return rawBytesPerS > 0;
   }
 
-  private void setRate(Transfer stream, double bytesPerS) {
+  private void setRate(RehearsedMigration stream, double bytesPerS) {
     stream.setRate(bytesPerS, nowS);
     if (bytesPerS > 0) {
       stream.job.startS = Math.min(stream.job.startS, nowS);
@@ -575,7 +575,7 @@ public final class Rehearsal implements StartRule {
   }
 
   /** Returns whether the stream now has all the rate that it can use. */
-  private boolean topUp(Transfer stream) {
+  private boolean topUp(RehearsedMigration stream) {
     if (!stream.pair.open) {
       return false;
     }
@@ -594,8 +594,8 @@ public final class Rehearsal implements StartRule {
     return stream.bytesPerS >= (1 - NEGLIGIBLE) * top;
   }
 
-  private boolean mayBegin(Transfer stream) {
-    Needs ports = stream.move.ports;
+  private boolean mayBegin(RehearsedMigration stream) {
+    ResourceCosts ports = stream.move.ports;
     return hasLinks(ports)
         && hasPorts(ports)
         && (stream.job.startS <= nowS
@@ -606,7 +606,7 @@ public final class Rehearsal implements StartRule {
   }
 
   @Override
-  public boolean isCritical(Needs ports) {
+  public boolean isCritical(ResourceCosts ports) {
     boolean critical = false;
     for (int i = 0; i < ports.size() && !critical; i++) {
       critical = leftS(ports.resource(i)) >= CRITICAL_PORT_SHARE * Math.max(linksS, rackS);
@@ -614,7 +614,7 @@ public final class Rehearsal implements StartRule {
     return critical;
   }
 
-  private List<Bound> bounds(List<Job> jobs) {
+  private List<Bound> bounds(List<PlanningJob> jobs) {
     if (jobs.isEmpty()) {
       return List.of();
     }
@@ -634,8 +634,8 @@ public final class Rehearsal implements StartRule {
       bounds.add(new Bound(Kind.LINKS, "", bytes, mean.timeS(linkBytes)));
     }
     bounds.add(new Bound(Kind.GUEST, longest.vm.name(), longest.bytes, leastS(longest)));
-    bounds.add(busiest(Kind.HOST, Resource.Kind.HOST));
-    bounds.add(busiest(Kind.RACK, Resource.Kind.RACK));
+    bounds.add(busiest(Kind.HOST, SharedResource.Kind.HOST));
+    bounds.add(busiest(Kind.RACK, SharedResource.Kind.RACK));
     jobs.stream()
         .filter(job -> job.opensS > 0)
         .max(Comparator.comparingDouble(job -> job.opensS))
@@ -651,8 +651,8 @@ public final class Rehearsal implements StartRule {
     return Math.min(move.timeS(), move.bytes / move.ports.packed() / rawBytesPerS);
   }
 
-  private Bound busiest(Kind kind, Resource.Kind of) {
-    Resource most =
+  private Bound busiest(Kind kind, SharedResource.Kind of) {
+    SharedResource most =
         resources.all().stream()
             .filter(resource -> resource.kind() == of)
             .max(Comparator.comparingDouble(carried::seconds))

@@ -15,8 +15,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import waves.planner.cost.Backlog;
-import waves.planner.cost.Job;
 import waves.planner.cost.PlannedLinks;
+import waves.planner.cost.PlanningJob;
 import waves.planner.links.LinkRates;
 import waves.planner.links.LinkState;
 import waves.planner.model.Compression;
@@ -58,15 +58,16 @@ public record SeedForecast(
   }
 
   /** Puts off the rehearsed jobs until their disks are seeded, and returns the longer night. */
-  static Forecast addTo(Forecast night, List<Job> order, Backlog backlog, PlannedLinks links) {
+  static Forecast addTo(
+      Forecast night, List<PlanningJob> order, Backlog backlog, PlannedLinks links) {
     if (backlog.disks().isEmpty()) {
       return night;
     }
     var tally = new Tally(backlog, links.usable(), new Bottlenecks(links.usable(), order));
-    Map<Job, Double> boundS = new LinkedHashMap<>();
-    Map<Job, Double> wireBytes = new LinkedHashMap<>();
-    Map<Job, Double> portsS = new HashMap<>();
-    for (Job job : order) {
+    Map<PlanningJob, Double> boundS = new LinkedHashMap<>();
+    Map<PlanningJob, Double> wireBytes = new LinkedHashMap<>();
+    Map<PlanningJob, Double> portsS = new HashMap<>();
+    for (PlanningJob job : order) {
       double wireBytesBefore = tally.wireBytes;
       double togetherS = job.obstacle != null ? 0 : tally.togetherS(job);
       double longestS =
@@ -95,7 +96,7 @@ public record SeedForecast(
         .forEach(
             job -> turns.computeIfAbsent(job.drain, drain -> Turns.of(drain, wireBytes, links)));
     Multiset<Integer> clusters = HashMultiset.create(Lists.transform(order, job -> job.cluster));
-    for (Job job : Double.isFinite(timeS) ? order : List.<Job>of()) {
+    for (PlanningJob job : Double.isFinite(timeS) ? order : List.<PlanningJob>of()) {
       if (job.obstacle != null || !(turns.get(job.drain) instanceof Turns queue)) {
         continue;
       }
@@ -155,17 +156,17 @@ public record SeedForecast(
   /**
    * How long one drain's links need for all the seeds on them, and the share of that up to each.
    */
-  private record Turns(double linksS, Map<Job, Double> shareUpTo) {
-    static Turns of(String drain, Map<Job, Double> wireBytes, PlannedLinks links) {
+  private record Turns(double linksS, Map<PlanningJob, Double> shareUpTo) {
+    static Turns of(String drain, Map<PlanningJob, Double> wireBytes, PlannedLinks links) {
       Set<HallPair> own =
           wireBytes.keySet().stream()
               .filter(job -> job.drain.equals(drain))
-              .map(Job::pair)
+              .map(PlanningJob::pair)
               .collect(Collectors.toSet());
       Map<HallPair, Double> byHalls = new LinkedHashMap<>();
-      Map<Job, Double> upTo = new HashMap<>();
+      Map<PlanningJob, Double> upTo = new HashMap<>();
       double sum = 0;
-      for (Map.Entry<Job, Double> seed : wireBytes.entrySet()) {
+      for (Map.Entry<PlanningJob, Double> seed : wireBytes.entrySet()) {
         HallPair halls = seed.getKey().pair();
         if (own.contains(halls)
             || own.stream().anyMatch(one -> links.topology().compete(one, halls))) {
@@ -180,7 +181,7 @@ public record SeedForecast(
     }
   }
 
-  private static double waitS(Job job, Backlog backlog) {
+  private static double waitS(PlanningJob job, Backlog backlog) {
     return job.vms().stream()
         .mapToDouble(
             vm -> backlog.disks().get(vm.name()) instanceof DiskMove move ? move.waitS() : 0)
@@ -217,13 +218,13 @@ public record SeedForecast(
      * For how long a group's disks are mirrored: until its last member is ready, on what all their
      * writes leave of the path. 0 for a VM that waits for no other.
      */
-    double togetherS(Job job) {
+    double togetherS(PlanningJob job) {
       if (job.moves.size() == 1 || job.staged || job.pair().isLocal()) {
         return 0;
       }
       double onceBytes = 0;
       double freeBytesPerS = usable.between(job.pair());
-      for (Job.PlannedMove move : job.moves) {
+      for (PlanningJob.PlannedMove move : job.moves) {
         onceBytes += move.leftShare * move.bytes;
         if (backlog.disks().get(move.vm.name()) instanceof DiskMove disks) {
           onceBytes += disks.leftBytes() * disks.packed() / payloadShare;
@@ -233,12 +234,12 @@ public record SeedForecast(
       return freeBytesPerS > 0 ? onceBytes / freeBytesPerS : 0;
     }
 
-    private static double writeBytesPerS(Job.PlannedMove move) {
+    private static double writeBytesPerS(PlanningJob.PlannedMove move) {
       return requireNonNullElse(move.vm.disks().writeBytesPerS(), 0.0);
     }
 
     /** Returns how long the busiest thing that the move's disks need has to work so far. */
-    double add(Job job, Job.PlannedMove move, double togetherS) {
+    double add(PlanningJob job, PlanningJob.PlannedMove move, double togetherS) {
       if (!(backlog.disks().get(move.vm.name()) instanceof DiskMove disks)) {
         return 0;
       }
@@ -274,7 +275,7 @@ public record SeedForecast(
       return longestS;
     }
 
-    private List<Limit> storage(Job.PlannedMove move, DiskMove disks) {
+    private List<Limit> storage(PlanningJob.PlannedMove move, DiskMove disks) {
       Site site = backlog.site();
       List<Limit> all = new ArrayList<>();
       all.add(new Limit("the disks of " + move.vm.name(), site.limits().streamBytesPerS()));
@@ -299,9 +300,9 @@ public record SeedForecast(
     }
 
     /** Returns how long the busiest of the job's ports that carry disks has to work so far. */
-    double addMemory(Job job) {
+    double addMemory(PlanningJob job) {
       double longestS = 0;
-      for (Job.PlannedMove move : job.moves) {
+      for (PlanningJob.PlannedMove move : job.moves) {
         double onWire = move.leftShare * move.bytes;
         Map<String, Double> seconds = bottlenecks.onLinksS(move.ports.halls(), onWire);
         for (Limit port : ports(move)) {
@@ -322,7 +323,7 @@ public record SeedForecast(
               sum -> new Forecast.Bound(Forecast.Kind.DISKS, port.name, sum, sum / port.bytesPerS));
     }
 
-    private List<Limit> ports(Job.PlannedMove move) {
+    private List<Limit> ports(PlanningJob.PlannedMove move) {
       List<Limit> ports = new ArrayList<>();
       for (Host host : hosts(move)) {
         ports.add(new Limit("the port of " + host.name(), host.migrationBytesPerS()));
@@ -341,7 +342,7 @@ public record SeedForecast(
       return ports;
     }
 
-    private static List<Host> hosts(Job.PlannedMove move) {
+    private static List<Host> hosts(PlanningJob.PlannedMove move) {
       return move.to == null ? List.of(move.from) : List.of(move.from, move.to);
     }
 

@@ -14,7 +14,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import waves.planner.cost.Job;
+import waves.planner.cost.PlanningJob;
 import waves.planner.work.Precedence;
 
 /**
@@ -25,8 +25,8 @@ final class WaitingMoves {
   /** Times closer than this are taken for the same. */
   private static final double INSTANT_S = 1e-6;
 
-  private static final Comparator<Transfer> BY_PRECEDENCE =
-      Comparator.<Transfer, Precedence>comparing(stream -> stream.job.precedence)
+  private static final Comparator<RehearsedMigration> BY_PRECEDENCE =
+      Comparator.<RehearsedMigration, Precedence>comparing(stream -> stream.job.precedence)
           .thenComparingInt(stream -> stream.turn);
 
   /**
@@ -35,9 +35,9 @@ final class WaitingMoves {
    * @param queue those whose turn has yet to come
    * @param due those that wait only for rate
    */
-  private record Line(Deque<Transfer> queue, PriorityQueue<Transfer> due) {
+  private record Line(Deque<RehearsedMigration> queue, PriorityQueue<RehearsedMigration> due) {
     /** The one whose first move goes first. */
-    Queue<Transfer> first() {
+    Queue<RehearsedMigration> first() {
       return due.isEmpty()
               || (!queue.isEmpty()
                   && queue.element().job.precedence.outranks(due.element().job.precedence))
@@ -58,17 +58,17 @@ final class WaitingMoves {
   private int size;
 
   /** Those whose turn came before their window did. */
-  private final PriorityQueue<Transfer> early =
+  private final PriorityQueue<RehearsedMigration> early =
       new PriorityQueue<>(Comparator.comparingDouble(stream -> stream.job.releaseS()));
 
   /** Those that wait for another job to end: a neighbour that leads, or the group being staged. */
-  private final List<Transfer> held = new ArrayList<>();
+  private final List<RehearsedMigration> held = new ArrayList<>();
 
   /** The groups that are crossing VM by VM. Another is staged only once there is none. */
-  private final List<Job> apart = new ArrayList<>();
+  private final List<PlanningJob> apart = new ArrayList<>();
 
   /** The jobs that their windows have released, until they have crossed. */
-  private final Set<Job> pressing = new HashSet<>();
+  private final Set<PlanningJob> pressing = new HashSet<>();
 
   WaitingMoves(boolean forwards, Consumer<Precedence> makeWay) {
     this.forwards = forwards;
@@ -79,26 +79,26 @@ final class WaitingMoves {
     return size;
   }
 
-  private Line line(Transfer stream) {
+  private Line line(RehearsedMigration stream) {
     return lines.computeIfAbsent(
         stream.pair, _ -> new Line(new ArrayDeque<>(), new PriorityQueue<>(BY_PRECEDENCE)));
   }
 
   /** Adds the next move in the plan's order. */
-  void add(Transfer stream) {
+  void add(RehearsedMigration stream) {
     (stream.job.waitedForWindow ? early : line(stream).queue).add(stream);
     size++;
   }
 
   /** Takes back a move that has had to make way. */
-  void resume(Transfer stream) {
+  void resume(RehearsedMigration stream) {
     line(stream).due.add(stream);
   }
 
   /** When a window next lets a move begin, or a split group's time in hand runs out. */
   double nextChangeS() {
     double atS = early.isEmpty() ? Double.POSITIVE_INFINITY : early.element().job.releaseS();
-    for (Job job : apart) {
+    for (PlanningJob job : apart) {
       atS = forwards && !job.precedence.hurried() ? Math.min(atS, job.hurriedAtS()) : atS;
     }
     return atS;
@@ -106,7 +106,8 @@ final class WaitingMoves {
 
   /** Gives their precedence to the units for which the time has changed it. */
   void review(double nowS) {
-    while (early.peek() instanceof Transfer first && first.job.releaseS() <= nowS + INSTANT_S) {
+    while (early.peek() instanceof RehearsedMigration first
+        && first.job.releaseS() <= nowS + INSTANT_S) {
       rank(first.job, nowS);
       resume(early.remove());
       if (first.job.precedence.isDue() && !first.job.staged && first.job.follows.isEmpty()) {
@@ -114,7 +115,7 @@ final class WaitingMoves {
       }
       makeWay.accept(first.job.precedence);
     }
-    for (Job job : apart) {
+    for (PlanningJob job : apart) {
       if (rank(job, nowS)) {
         makeWay.accept(job.precedence);
       }
@@ -122,7 +123,7 @@ final class WaitingMoves {
   }
 
   /** Returns whether the job's precedence has changed. */
-  private boolean rank(Job job, double nowS) {
+  private boolean rank(PlanningJob job, double nowS) {
     Precedence now =
         forwards
             ? Precedence.of(
@@ -136,14 +137,14 @@ final class WaitingMoves {
       return false;
     }
     // Only the moves of a staged group can be in line under an earlier rank.
-    List<Transfer> own = job.staged ? takeDue(job) : List.of();
+    List<RehearsedMigration> own = job.staged ? takeDue(job) : List.of();
     job.precedence = now;
     own.forEach(this::resume);
     return true;
   }
 
-  private List<Transfer> takeDue(Job job) {
-    List<Transfer> taken = new ArrayList<>();
+  private List<RehearsedMigration> takeDue(PlanningJob job) {
+    List<RehearsedMigration> taken = new ArrayList<>();
     lines
         .values()
         .forEach(line -> line.due.removeIf(stream -> stream.job.equals(job) && taken.add(stream)));
@@ -154,9 +155,9 @@ final class WaitingMoves {
    * The next move between such halls that waits for no window and for no other job, if there is
    * one.
    */
-  @Nullable Transfer next(Predicate<Rehearsal.Pair> open, double nowS) {
-    while (nextDue(open, nowS) instanceof Transfer stream) {
-      Job job = stream.job;
+  @Nullable RehearsedMigration next(Predicate<Rehearsal.Pair> open, double nowS) {
+    while (nextDue(open, nowS) instanceof RehearsedMigration stream) {
+      PlanningJob job = stream.job;
       boolean setsOut = job.staged && !apart.contains(job);
       if ((setsOut && !job.split && !mayStage(job, nowS))
           || (forwards && job.follows.stream().anyMatch(leader -> !leader.crossed))) {
@@ -164,8 +165,8 @@ final class WaitingMoves {
       } else if (setsOut) {
         apart.add(job);
         resume(stream);
-        Deque<Transfer> queue = line(stream).queue;
-        while (queue.peek() instanceof Transfer mate && mate.job.equals(job)) {
+        Deque<RehearsedMigration> queue = line(stream).queue;
+        while (queue.peek() instanceof RehearsedMigration mate && mate.job.equals(job)) {
           resume(queue.remove());
         }
         rank(job, nowS);
@@ -177,7 +178,7 @@ final class WaitingMoves {
     return null;
   }
 
-  private boolean mayStage(Job job, double nowS) {
+  private boolean mayStage(PlanningJob job, double nowS) {
     return apart.isEmpty()
         && pressing.stream()
             .noneMatch(other ->
@@ -186,33 +187,33 @@ final class WaitingMoves {
                         job.timeS, job.maxSplitS, other.opensS - nowS, other.timeS));
   }
 
-  private @Nullable Transfer nextDue(Predicate<Rehearsal.Pair> open, double nowS) {
-    Queue<Transfer> best = null;
+  private @Nullable RehearsedMigration nextDue(Predicate<Rehearsal.Pair> open, double nowS) {
+    Queue<RehearsedMigration> best = null;
     for (var pair : lines.entrySet()) {
       Line line = pair.getValue();
       if (!open.test(pair.getKey())) {
         continue;
       }
       while (forwards
-          && line.queue.peek() instanceof Transfer first
+          && line.queue.peek() instanceof RehearsedMigration first
           && first.job.releaseS() > nowS + INSTANT_S) {
         first.job.waitedForWindow = true;
         early.add(line.queue.remove());
       }
-      Queue<Transfer> own = line.first();
+      Queue<RehearsedMigration> own = line.first();
       if (!own.isEmpty()
           && (best == null || BY_PRECEDENCE.compare(own.element(), best.element()) < 0)) {
         best = own;
       }
     }
-    if (best instanceof Deque<Transfer> queue) {
+    if (best instanceof Deque<RehearsedMigration> queue) {
       rank(queue.element().job, nowS);
     }
     return best == null ? null : best.remove();
   }
 
   /** The job has switched over, so those that waited for it may go. */
-  void crossed(Job job) {
+  void crossed(PlanningJob job) {
     job.crossed = true;
     boolean wasInTheWay = job.staged ? apart.remove(job) : pressing.remove(job);
     if (wasInTheWay || job.leads || job.followed) {

@@ -15,9 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import waves.planner.assessment.Assessment;
+import waves.site.CsvTable;
 import waves.site.OwnFile;
 import waves.site.SwitchWindow;
-import waves.site.Table;
 import waves.site.Vm;
 
 /** A plan as tenants are told of it: for each app, when its VMs will switch over, in clock time. */
@@ -25,8 +25,8 @@ public final class AppWindows {
   public static final String FILE = "apps.csv";
   private static final OwnFile OWN = new OwnFile(FILE, "app,vms,not_planned,window_from,");
 
-  private static final Table COLUMNS =
-      new Table(
+  private static final CsvTable COLUMNS =
+      new CsvTable(
           List.of(
               "app",
               "vms",

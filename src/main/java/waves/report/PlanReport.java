@@ -61,7 +61,7 @@ public final class PlanReport {
         });
     plan.unknowns().forEach(unknown -> verdict.add(unknown.reason()));
     if (!excluded.isEmpty()) {
-      verdict.add(Figures.count(excluded.size()) + " to stay in the hall");
+      verdict.add(ReportFigures.count(excluded.size()) + " to stay in the hall");
     }
     verdict.addAll(doubts);
     Site site = plan.basis().site();
@@ -155,16 +155,16 @@ public final class PlanReport {
     if (plan.floorS() != null) {
       figures.add(new Figure("Floor", Times.words(plan.floorS())));
     }
-    figures.add(new Figure("Memory", Figures.memory(plan.memoryBytes())));
+    figures.add(new Figure("Memory", ReportFigures.memory(plan.memoryBytes())));
     if (plan.diskBytes() > 0) {
-      figures.add(new Figure("Disks in the night", Figures.memory(plan.diskBytes())));
+      figures.add(new Figure("Disks in the night", ReportFigures.memory(plan.diskBytes())));
     }
     double movingBytes = plan.waves().stream().mapToDouble(WaveView::memoryBytes).sum();
     if (movingBytes > 0) {
-      figures.add(Figures.sent(plan.sentBytes(), movingBytes));
-      figures.add(new Figure("On the wire", Figures.memory(plan.wireBytes())));
+      figures.add(ReportFigures.sent(plan.sentBytes(), movingBytes));
+      figures.add(new Figure("On the wire", ReportFigures.memory(plan.wireBytes())));
     }
-    Figures.pauses(vms).ifPresent(figures::add);
+    ReportFigures.pauses(vms).ifPresent(figures::add);
     figures.add(
         new Figure("Writes measured", "%.0f%% of VMs".formatted(100 * plan.measuredShare())));
     figures.add(new Figure("Tenants' load", plan.linksMeasured() ? "measured" : "taken as none"));

@@ -9,12 +9,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import waves.site.Table;
+import waves.site.CsvTable;
 
 /** A row for each VM, for a spreadsheet. */
 final class ReportCsv {
-  private static final Table COLUMNS =
-      new Table(
+  private static final CsvTable COLUMNS =
+      new CsvTable(
           List.of(
               "vm",
               "state",

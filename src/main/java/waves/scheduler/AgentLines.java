@@ -28,7 +28,7 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
     void disconnected(String host);
   }
 
-  private final Loop loop;
+  private final DecisionLoop loop;
   private final Listener listener;
   private final Renewals renewals;
   private final SchedulerPlaces places;
@@ -39,7 +39,7 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
   private boolean speaking;
   private Revocations revoked = Revocations.NONE;
 
-  AgentLines(Loop loop, Listener listener, Renewals renewals, SchedulerPlaces places) {
+  AgentLines(DecisionLoop loop, Listener listener, Renewals renewals, SchedulerPlaces places) {
     this.places = places;
     this.renewals = renewals;
     this.loop = loop;

@@ -9,7 +9,7 @@ import waves.control.replica.SchedulerCore;
 import waves.scheduler.view.StatusCache;
 
 /** Takes a {@link CloudFollower}'s calls to the loop. */
-record CloudLog(Loop loop, SchedulerCore core, StatusCache status, BooleanSupplier leads)
+record CloudLog(DecisionLoop loop, SchedulerCore core, StatusCache status, BooleanSupplier leads)
     implements CloudFollower.Log {
   @Override
   public Optional<Long> revision() {

@@ -27,7 +27,7 @@ import waves.control.ControlPlane.Standing;
 import waves.control.SchedulerEffects;
 import waves.control.Veto;
 import waves.control.leader.LeaderView;
-import waves.control.ledger.inventory.Intake;
+import waves.control.ledger.inventory.InventoryIntake;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
@@ -82,7 +82,7 @@ final class CoreDriver implements Backend, AutoCloseable {
   private final Consumer<Throwable> failed;
   private final Counter faults;
   private final ControlPlane controlPlane;
-  private final Loop loop;
+  private final DecisionLoop loop;
   private final SchedulerCore core;
   private final Opening opening;
   private final HandshakeQueue handshakes;
@@ -132,7 +132,7 @@ final class CoreDriver implements Backend, AutoCloseable {
         Counter.builder("waves.scheduler.faults")
             .description("Bugs of its own that it met and outlived")
             .register(meters);
-    loop = new Loop(clock::nowS, nanos -> noteTurn(turns, nanos), failed);
+    loop = new DecisionLoop(clock::nowS, nanos -> noteTurn(turns, nanos), failed);
     core = new SchedulerCore(config.tuning(), config.dispatchers(), new Effects());
     opening = new Opening(clock::nowS);
     agentAuthority = AgentAuthority.load(config.replica().cluster().credentials(), id);
@@ -217,7 +217,8 @@ final class CoreDriver implements Backend, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Reply> command(Command given, @Nullable Intake intake, Veto veto) {
+  public CompletableFuture<Reply> command(
+      Command given, @Nullable InventoryIntake intake, Veto veto) {
     var reply = new CompletableFuture<Reply>();
     Entry.Builder asked =
         intake == null

@@ -13,13 +13,13 @@ final class Inbox {
   static final int ROOM_BYTES = 16 << 10;
   private static final int EVENT_BYTES = 64;
 
-  private final Loop loop;
+  private final DecisionLoop loop;
   private final Queue<Runnable> events = new ConcurrentLinkedQueue<>();
   private final Semaphore room = new Semaphore(ROOM_BYTES);
   private final AtomicBoolean inLine = new AtomicBoolean();
   private final AtomicBoolean hurried = new AtomicBoolean();
 
-  Inbox(Loop loop) {
+  Inbox(DecisionLoop loop) {
     this.loop = loop;
   }
 

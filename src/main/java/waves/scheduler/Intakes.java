@@ -11,7 +11,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.LedgerReplica;
-import waves.control.ledger.inventory.Intake;
+import waves.control.ledger.inventory.InventoryIntake;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
@@ -23,18 +23,18 @@ import waves.control.replica.StoredLedger;
  */
 final class Intakes {
   /** An entry, and the intake of its inventory if it has one. */
-  record Ready(Entry entry, @Nullable Intake intake) {}
+  record Ready(Entry entry, @Nullable InventoryIntake intake) {}
 
   private record Logged(byte[] bytes, Entry entry) {}
 
   private static final class Awaited {
 
-    final Intake intake;
+    final InventoryIntake intake;
     final Entry abridged;
     final byte[] commandField;
     volatile @Nullable Logged logged;
 
-    Awaited(Entry abridged, Intake intake) {
+    Awaited(Entry abridged, InventoryIntake intake) {
       this.abridged = abridged;
 
       this.intake = intake;
@@ -55,10 +55,11 @@ final class Intakes {
    * On the caller's thread. Returns the entry to log. What is prepared is kept until it has been
    * answered.
    */
-  Entry prepare(Command command, Intake whole, CompletableFuture<?> answered) {
+  Entry prepare(Command command, InventoryIntake whole, CompletableFuture<?> answered) {
     SiteIndex known = files.get();
     Entry abridged = whole.abridge(command, known);
-    Intake intake = abridged.hasEdit() ? requireNonNull(Intake.of(abridged, known)) : whole;
+    InventoryIntake intake =
+        abridged.hasEdit() ? requireNonNull(InventoryIntake.of(abridged, known)) : whole;
     intake.compareWith(known);
     var one = new Awaited(abridged, intake);
     awaited.add(one);
@@ -94,7 +95,7 @@ final class Intakes {
         return new Ready(entry, null);
       }
       SiteIndex known = files.get();
-      Intake intake = Intake.of(entry, known);
+      InventoryIntake intake = InventoryIntake.of(entry, known);
       if (intake != null) {
         intake.compareWith(known);
       }

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
-import waves.control.ledger.EventRecords;
+import waves.control.ledger.EventEntries;
 import waves.control.proto.EventRecord;
 import waves.control.replica.SchedulerCore;
 import waves.net.ProcessClock;
@@ -21,12 +21,12 @@ final class LocalEvents implements EventSource {
   /** The last index, and what opens once there is a later one. */
   private record Head(long index, CountDownLatch passed) {}
 
-  private final Loop loop;
+  private final DecisionLoop loop;
   private final SchedulerCore core;
   private final ProcessClock clock;
   private volatile Head head = new Head(0, new CountDownLatch(1));
 
-  LocalEvents(Loop loop, SchedulerCore core, ProcessClock clock) {
+  LocalEvents(DecisionLoop loop, SchedulerCore core, ProcessClock clock) {
     this.loop = loop;
     this.core = core;
     this.clock = clock;
@@ -48,8 +48,8 @@ final class LocalEvents implements EventSource {
   }
 
   @Override
-  public EventRecords.Sum sum() {
-    return loop.call(() -> EventRecords.sum(core.ledger(), clock.epochMs()));
+  public EventEntries.Sum sum() {
+    return loop.call(() -> EventEntries.sum(core.ledger(), clock.epochMs()));
   }
 
   @Override

@@ -22,7 +22,7 @@ final class LogFeed implements LogListener {
   /** A replay waits for the loop after this much, so that parsed entries do not pile up. */
   private static final int MOST_POSTED_BYTES = 2 << 20;
 
-  private final Loop loop;
+  private final DecisionLoop loop;
   private final SchedulerCore core;
   private final ProcessClock clock;
   private final Intakes intakes;
@@ -39,7 +39,7 @@ final class LogFeed implements LogListener {
   private final AtomicReference<Revocations> revocations = new AtomicReference<>(Revocations.NONE);
 
   LogFeed(
-      Loop loop,
+      DecisionLoop loop,
       SchedulerCore core,
       ProcessClock clock,
       Intakes intakes,

@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.Event.Action;
-import waves.control.ledger.rows.HostDrains;
+import waves.control.ledger.rows.NamedRequests;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Cancel;
 import waves.control.proto.CommandOrBuilder;
@@ -93,7 +93,7 @@ public final class Asks {
   }
 
   private static List<Ask> drain(AskDrain asked, Site site) {
-    String name = HostDrains.nameOf(asked);
+    String name = NamedRequests.nameOf(asked);
     boolean wholeHall = asked.getHostsCount() + asked.getRacksCount() == 0;
     Stream<String> more =
         site.hosts().stream()

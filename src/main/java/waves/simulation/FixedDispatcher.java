@@ -13,10 +13,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Plan;
 import waves.planner.Planner;
+import waves.planner.api.AttemptView;
 import waves.planner.api.ClusterView;
 import waves.planner.api.Directives;
 import waves.planner.api.Dispatcher;
-import waves.planner.api.Move;
 import waves.planner.api.Outlook;
 import waves.planner.api.Pace;
 import waves.planner.api.Waits;
@@ -84,19 +84,19 @@ final class FixedDispatcher implements Dispatcher {
 
   @Override
   public Directives steer(
-      Collection<? extends Move> moves, LinkRates usable, boolean mayAdmit, double nowS) {
+      Collection<? extends AttemptView> moves, LinkRates usable, boolean mayAdmit, double nowS) {
     if (plannedRevision != cluster.revision()) {
       plannedRevision = cluster.revision();
       Backlog backlog = cluster.backlog().get();
       cluster.background(() -> Planner.plan(backlog, Map.of(), Map.of()), this::adopt);
     }
     Map<String, Integer> perHost = new HashMap<>();
-    for (Move move : moves) {
+    for (AttemptView move : moves) {
       perHost.merge(move.source().name(), 1, Integer::sum);
       perHost.merge(move.destination().name(), 1, Integer::sum);
     }
     var directives = new Directives();
-    List<HallPair> pairs = moves.stream().map(Move::halls).distinct().toList();
+    List<HallPair> pairs = moves.stream().map(AttemptView::halls).distinct().toList();
     double usableBytesPerS =
         pairs.stream().anyMatch(HallPair::isLocal) ? LinkRates.UNLIMITED : usable.together(pairs);
     share(moves, perHost, usableBytesPerS, nowS, directives);
@@ -146,22 +146,22 @@ final class FixedDispatcher implements Dispatcher {
 
   /** Even shares, with what a slow host cannot use given to the rest. */
   private void share(
-      Collection<? extends Move> moves,
+      Collection<? extends AttemptView> moves,
       Map<String, Integer> perHost,
       double usableBytesPerS,
       double nowS,
       Directives directives) {
-    record Claim(Move move, double mostBytesPerS) {}
+    record Claim(AttemptView move, double mostBytesPerS) {}
     List<Claim> active = new ArrayList<>();
-    for (Move move : moves) {
-      if (move.stage() != Move.Stage.PREPARING && move.stage() != Move.Stage.READY) {
+    for (AttemptView move : moves) {
+      if (move.stage() != AttemptView.Stage.PREPARING && move.stage() != AttemptView.Stage.READY) {
         active.add(new Claim(move, mostBytesPerS(move, perHost)));
       }
     }
     active.sort(Comparator.comparingDouble(Claim::mostBytesPerS));
     double leftBytesPerS = usableBytesPerS;
     for (int i = 0; i < active.size(); i++) {
-      Move move = active.get(i).move();
+      AttemptView move = active.get(i).move();
       Vm vm = move.vm();
       double rate =
           Math.clamp(leftBytesPerS / (active.size() - i), 0, active.get(i).mostBytesPerS());
@@ -177,7 +177,7 @@ final class FixedDispatcher implements Dispatcher {
     }
   }
 
-  private double mostBytesPerS(Move move, Map<String, Integer> perHost) {
+  private double mostBytesPerS(AttemptView move, Map<String, Integer> perHost) {
     double most = cluster.inventory().limits().streamBytesPerS();
     if (move.mayCompress() && move.compression() instanceof Compression measured) {
       double cores =
@@ -242,7 +242,7 @@ final class FixedDispatcher implements Dispatcher {
       judgedS = nowS;
     }
 
-    double throttle(Move move, double nowS) {
+    double throttle(AttemptView move, double nowS) {
       if (move.round() > judgedRound && nowS - judgedS >= LEAST_PERIOD_S) {
         judgedRound = move.round();
         judgedS = nowS;

@@ -30,8 +30,8 @@ final class Halls {
   final Parts parts;
   final int scale;
   final Network network;
-  final Links links;
-  final Ports ports = new Ports();
+  final SimulatedLinks links;
+  final PortPeaks ports = new PortPeaks();
   final Schedule schedule;
   final DiskImages images;
   final SimulatedControlPlane controlPlane;
@@ -76,7 +76,7 @@ final class Halls {
     parts = setup.parts();
     scale = setup.scale();
     network = new Network(scene, setup.roundTripS());
-    links = new Links(scene);
+    links = new SimulatedLinks(scene);
     controlPlane = new SimulatedControlPlane(this, setup.seed());
     switches = VirtualSwitches.keyed(scene.world);
     schedule = new Schedule(scene, scheduleCsv);

@@ -23,7 +23,7 @@ final class Log {
   /** The longest that a leader without a majority takes to notice, if it runs. */
   private static final double MOST_STEP_DOWN_S = 4;
 
-  final List<Replica> replicas = new ArrayList<>();
+  final List<SimulatedScheduler> replicas = new ArrayList<>();
 
   /** What a commit takes on average. */
   double commitS = Delays.COMMIT_S;
@@ -39,7 +39,7 @@ final class Log {
   private final List<Logged> committed = new ArrayList<>();
   private final Queue<Open> open = new ArrayDeque<>();
   private final Alarm commitAlarm;
-  private @Nullable Replica leader;
+  private @Nullable SimulatedScheduler leader;
   private long term;
   private boolean electing;
   private boolean followersDue;
@@ -52,12 +52,12 @@ final class Log {
 
     for (int i = 0; i < size; i++) {
       String hall = scene.world.hallOfScheduler(i);
-      replicas.add(new Replica(halls, this, tuning, "scheduler-" + i, hall));
+      replicas.add(new SimulatedScheduler(halls, this, tuning, "scheduler-" + i, hall));
     }
   }
 
   /** The replica that was elected last, if it still believes that it leads. */
-  @Nullable Replica leader() {
+  @Nullable SimulatedScheduler leader() {
     return leader != null && leader.leadsIn == term ? leader : null;
   }
 
@@ -77,7 +77,7 @@ final class Log {
     replicas.forEach(replica -> replica.rewind(Math.min(replica.applied, entries)));
   }
 
-  void submit(Replica from, long inTerm, Entry entry) {
+  void submit(SimulatedScheduler from, long inTerm, Entry entry) {
     if (from.equals(leader()) && inTerm == term) {
       double takesS =
           commitS * scene.random.nextDouble(0.6, 1.4)
@@ -96,7 +96,7 @@ final class Log {
 
   /** Follows a change to a replica or to the network. */
   void review() {
-    for (Replica replica : replicas) {
+    for (SimulatedScheduler replica : replicas) {
       if (replica.recovering && replicas.stream().allMatch(other -> hears(replica, other))) {
         replica.recovering = false;
       }
@@ -115,7 +115,7 @@ final class Log {
   }
 
   private void commit() {
-    Replica current = leader;
+    SimulatedScheduler current = leader;
     if (current == null || !commits(current)) {
       return;
     }
@@ -144,8 +144,8 @@ final class Log {
         scene.random.nextDouble(Delays.FOLLOWER_LAG_S) + network.roundTripS / 2,
         () -> {
           followersDue = false;
-          Replica current = leader();
-          for (Replica follower : replicas) {
+          SimulatedScheduler current = leader();
+          for (SimulatedScheduler follower : replicas) {
             if (current != null && !follower.equals(current) && hears(follower, current)) {
               follower.stepDown();
               follower.follow(current, committed.size());
@@ -156,7 +156,7 @@ final class Log {
 
   private void elect() {
     electing = false;
-    List<Replica> candidates = replicas.stream().filter(this::hasMajority).toList();
+    List<SimulatedScheduler> candidates = replicas.stream().filter(this::hasMajority).toList();
     if ((leader != null && commits(leader)) || candidates.isEmpty()) {
       return;
     }
@@ -165,7 +165,7 @@ final class Log {
     }
     open.clear();
     term++;
-    Replica winner = scene.any(candidates);
+    SimulatedScheduler winner = scene.any(candidates);
     leader = winner;
     winner.stepDown();
     winner.applyUpTo(committed.size());
@@ -173,7 +173,7 @@ final class Log {
     review();
   }
 
-  private void stepDownSoon(Replica replica) {
+  private void stepDownSoon(SimulatedScheduler replica) {
     long ledIn = replica.leadsIn;
     replica.node.after(
         scene.random.nextDouble(Delays.LEAST_ELECTION_S, MOST_STEP_DOWN_S),
@@ -189,27 +189,27 @@ final class Log {
                 }));
   }
 
-  private boolean commits(Replica replica) {
+  private boolean commits(SimulatedScheduler replica) {
     return replica.equals(leader()) && hasMajority(replica);
   }
 
-  private boolean hasMajority(Replica replica) {
+  private boolean hasMajority(SimulatedScheduler replica) {
     int votes = 0;
-    for (Replica voter : replicas) {
+    for (SimulatedScheduler voter : replicas) {
       votes += !voter.recovering && hears(replica, voter) ? 1 : 0;
     }
     return !replica.recovering && votes > replicas.size() / 2;
   }
 
-  private boolean hasMajorityNearby(Replica replica) {
+  private boolean hasMajorityNearby(SimulatedScheduler replica) {
     int votes = 0;
-    for (Replica voter : replicas) {
+    for (SimulatedScheduler voter : replicas) {
       votes += voter.node.hall.equals(replica.node.hall) && hears(replica, voter) ? 1 : 0;
     }
     return votes > replicas.size() / 2;
   }
 
-  private boolean hears(Replica one, Replica other) {
+  private boolean hears(SimulatedScheduler one, SimulatedScheduler other) {
     return one.equals(other) ? one.node.running() : network.joins(one.node, other.node);
   }
 }

@@ -16,8 +16,8 @@ final class Network {
   record Weather(double lost, double repeated, double late, double latestS) {}
 
   /** A cut between two sets of nodes. Each still reaches all the nodes of neither set. */
-  record Partition(Set<Node> one, Set<Node> other) {
-    boolean parts(Node a, Node b) {
+  record Partition(Set<SimulatedProcess> one, Set<SimulatedProcess> other) {
+    boolean parts(SimulatedProcess a, SimulatedProcess b) {
       return (one.contains(a) && other.contains(b)) || (one.contains(b) && other.contains(a));
     }
   }
@@ -40,7 +40,7 @@ final class Network {
     storm = weather;
   }
 
-  boolean passes(Node from, Node to) {
+  boolean passes(SimulatedProcess from, SimulatedProcess to) {
     for (int i = 0; i < partitions.size(); i++) {
       if (partitions.get(i).parts(from, to)) {
         return false;
@@ -50,12 +50,12 @@ final class Network {
   }
 
   /** Whether both run, and each can reach the other. */
-  boolean joins(Node one, Node other) {
+  boolean joins(SimulatedProcess one, SimulatedProcess other) {
     return one.running() && other.running() && passes(one, other) && passes(other, one);
   }
 
   /** What the distance between two nodes adds to a message. */
-  double travelS(Node from, Node to) {
+  double travelS(SimulatedProcess from, SimulatedProcess to) {
     return from.hall.equals(to.hall) ? 0 : roundTripS / 2;
   }
 

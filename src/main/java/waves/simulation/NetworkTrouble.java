@@ -14,10 +14,10 @@ final class NetworkTrouble {
 
   private final Halls halls;
   private final Log log;
-  private final Injector injector;
+  private final SimulatedFaultInjector injector;
   private final SplittableRandom random;
 
-  NetworkTrouble(Halls halls, Log log, Injector injector) {
+  NetworkTrouble(Halls halls, Log log, SimulatedFaultInjector injector) {
     this.halls = halls;
     this.log = log;
     this.injector = injector;
@@ -49,10 +49,10 @@ final class NetworkTrouble {
 
   /** Half of the agents, and sometimes the other schedulers, lose the leader or every scheduler. */
   private Network.Partition partition() {
-    Set<Node> schedulers = new HashSet<>();
-    Set<Node> others = new HashSet<>();
+    Set<SimulatedProcess> schedulers = new HashSet<>();
+    Set<SimulatedProcess> others = new HashSet<>();
     int kind = random.nextInt(3);
-    for (Replica replica : log.replicas) {
+    for (SimulatedScheduler replica : log.replicas) {
       if (kind == 0 || replica.equals(log.leader())) {
         schedulers.add(replica.node);
       } else if (kind == 1) {

@@ -49,7 +49,7 @@ final class Operator {
   private final Scene scene;
   private final Network network;
   private final Log log;
-  private final Node node;
+  private final SimulatedProcess node;
   private final Map<String, StatusCache> statusCaches = new HashMap<>();
   private final Set<String> notInForce = new HashSet<>();
   private int commands;
@@ -63,7 +63,9 @@ final class Operator {
     scene = halls.scene;
     network = halls.network;
     files = scene.world.site();
-    node = new Node("operator", scene.world.hallOfScheduler(0), scene, new Node.Program() {});
+    node =
+        new SimulatedProcess(
+            "operator", scene.world.hallOfScheduler(0), scene, new SimulatedProcess.Program() {});
   }
 
   /** Gives a command, and hands on its reply, or null if none came in time. */
@@ -197,7 +199,7 @@ final class Operator {
   }
 
   /** What a scheduler's API would answer from, by the same code. */
-  StatusReader reader(Replica replica, LeaderView view) {
+  StatusReader reader(SimulatedScheduler replica, LeaderView view) {
     return statusCaches
         .computeIfAbsent(replica.node.name, StatusCache::new)
         .reader(view, replica.epochMs());
@@ -213,14 +215,14 @@ final class Operator {
     return racksReadOfS < racksAskedAtS;
   }
 
-  private void readRacks(Replica replica, SchedulerCore core, int vmsRead) {
+  private void readRacks(SimulatedScheduler replica, SchedulerCore core, int vmsRead) {
     vmsReadSinceRacks += vmsRead;
     if (vmsReadSinceRacks >= scene.world.site().vms().size() / RACK_READS_A_HALL) {
       readRacks(replica, core);
     }
   }
 
-  private void readRacks(Replica replica, SchedulerCore core) {
+  private void readRacks(SimulatedScheduler replica, SchedulerCore core) {
     vmsReadSinceRacks = 0;
     double sentS = scene.nowS();
     racksAskedAtS = sentS;
@@ -275,15 +277,15 @@ final class Operator {
     };
   }
 
-  private void persist(BooleanSupplier done, BiConsumer<Replica, SchedulerCore> call) {
+  private void persist(BooleanSupplier done, BiConsumer<SimulatedScheduler, SchedulerCore> call) {
     if (!done.getAsBoolean()) {
       callEach(call);
       scene.agenda.after(ROUND_S, () -> persist(done, call));
     }
   }
 
-  private void callEach(BiConsumer<Replica, SchedulerCore> call) {
-    for (Replica replica : log.replicas) {
+  private void callEach(BiConsumer<SimulatedScheduler, SchedulerCore> call) {
+    for (SimulatedScheduler replica : log.replicas) {
       carry(
           node,
           replica.node,
@@ -296,7 +298,7 @@ final class Operator {
     }
   }
 
-  private void carry(Node from, Node to, Runnable delivery) {
+  private void carry(SimulatedProcess from, SimulatedProcess to, Runnable delivery) {
     if (network.passes(from, to)) {
       network.toss(delayS -> to.after(delayS, delivery));
     }

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import waves.audit.evidence.Event;
-import waves.control.ledger.rows.HostDrains;
+import waves.control.ledger.rows.NamedRequests;
 import waves.control.proto.Command;
 import waves.control.proto.SteerDrain;
 import waves.site.Power;
@@ -77,7 +77,7 @@ public final class ScriptPlayer {
     if (unanswered == 0 && !toCome.isEmpty() && toCome.getFirst().line().atS() <= nightS) {
       ScriptedCommand next = toCome.removeFirst();
       if (next.backAfterS() != null) {
-        backAfterS.put(HostDrains.nameOf(next.command().getDrain()), next.backAfterS());
+        backAfterS.put(NamedRequests.nameOf(next.command().getDrain()), next.backAfterS());
       }
       ask(next.command().toBuilder(), next.line().text(), nightS);
     }

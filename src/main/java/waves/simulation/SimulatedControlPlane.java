@@ -123,7 +123,7 @@ final class SimulatedControlPlane implements ControlPlane {
   }
 
   /** Carries a scheduler's call here. It arrives even if that scheduler dies meanwhile. */
-  void call(Node caller, Call call, Consumer<Standing> then) {
+  void call(SimulatedProcess caller, Call call, Consumer<Standing> then) {
     if (random.nextDouble() < mishapShare * mishapShare) {
       downUntilS = scene.nowS() + random.nextDouble(20);
     }

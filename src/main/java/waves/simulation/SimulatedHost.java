@@ -15,10 +15,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import waves.agent.hypervisor.Glances;
 import waves.control.Timing;
-import waves.control.host.Answer;
 import waves.control.host.Holding;
 import waves.control.host.HostAgent;
 import waves.control.host.HostEffects;
+import waves.control.host.HypervisorAnswer;
 import waves.control.host.TransferEffects;
 import waves.control.proto.Attempt;
 import waves.control.proto.Booking;
@@ -38,7 +38,7 @@ import waves.world.Fault;
 import waves.world.GuestMemory;
 
 /** A host: the production agent, and its effects on a modelled hypervisor and modelled streams. */
-final class SimulatedHost implements HostEffects, Node.Program {
+final class SimulatedHost implements HostEffects, SimulatedProcess.Program {
   /** The standard error of a hypervisor's sample of dirty pages. */
   private static final double SAMPLE_ERROR = 0.02;
 
@@ -46,12 +46,12 @@ final class SimulatedHost implements HostEffects, Node.Program {
   private static final double COMPRESSION_SAMPLE_ERROR = 0.05;
 
   final Host listed;
-  final Node node;
-  final Hypervisor hypervisor;
-  final Brake brake;
-  final Cores cores;
+  final SimulatedProcess node;
+  final SimulatedHypervisor hypervisor;
+  final SimulatedBrake brake;
+  final SimulatedCores cores;
 
-  final List<Line> lines = new ArrayList<>();
+  final List<SimulatedConnection> lines = new ArrayList<>();
 
   private final SimulatedSwitch virtualSwitch;
   private final SimulatedTransfers transfers;
@@ -60,7 +60,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
   private final Scene scene;
   private final List<Stream> outgoing = new ArrayList<>();
   private final Set<Long> incoming = new HashSet<>();
-  private @Nullable Line lastUsed;
+  private @Nullable SimulatedConnection lastUsed;
   private @Nullable HostAgent agent;
   private boolean dozing;
 
@@ -68,10 +68,10 @@ final class SimulatedHost implements HostEffects, Node.Program {
     this.halls = halls;
     listed = host;
     scene = halls.scene;
-    hypervisor = new Hypervisor(halls, host, this::rouse, this::glance);
-    brake = new Brake(host.migrationBytesPerS());
-    cores = new Cores(this, host.migrationCores());
-    node = new Node(host.name(), host.hall(), scene, this);
+    hypervisor = new SimulatedHypervisor(halls, host, this::rouse, this::glance);
+    brake = new SimulatedBrake(host.migrationBytesPerS());
+    cores = new SimulatedCores(this, host.migrationCores());
+    node = new SimulatedProcess(host.name(), host.hall(), scene, this);
     virtualSwitch = new SimulatedSwitch(halls, node);
     transfers = new SimulatedTransfers(halls, this);
     indexes = new SimulatedIndexes(halls, this);
@@ -455,9 +455,10 @@ final class SimulatedHost implements HostEffects, Node.Program {
         stream.close();
       }
       if (hypervisor.condition(attempt.getVm()) == GuestState.ABSENT) {
-        carriedOut(attempt, new Answer(Answer.Kind.FOREIGN, "the guest is gone"));
+        carriedOut(
+            attempt, new HypervisorAnswer(HypervisorAnswer.Kind.FOREIGN, "the guest is gone"));
       } else {
-        carriedOut(attempt, resume ? resumed(attempt) : Answer.DONE);
+        carriedOut(attempt, resume ? resumed(attempt) : HypervisorAnswer.DONE);
       }
     });
   }
@@ -519,7 +520,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
   public void pause(Attempt attempt) {
     command(() -> {
       hypervisor.stop(attempt);
-      carriedOut(attempt, Answer.DONE);
+      carriedOut(attempt, HypervisorAnswer.DONE);
     });
   }
 
@@ -542,12 +543,12 @@ final class SimulatedHost implements HostEffects, Node.Program {
     if (outcome == Outcome.LANDED && attempt.getSource().equals(node.name)) {
       halls.images.setAside(attempt.getDisks(), attempt.getId());
     }
-    carriedOut(attempt, Answer.DONE);
+    carriedOut(attempt, HypervisorAnswer.DONE);
   }
 
-  private Answer resumed(Attempt attempt) {
+  private HypervisorAnswer resumed(Attempt attempt) {
     GuestState before = hypervisor.condition(attempt.getVm());
-    Answer answer = hypervisor.resume(attempt);
+    HypervisorAnswer answer = hypervisor.resume(attempt);
     if (hypervisor.condition(attempt.getVm()) != before) {
       turned(attempt);
     }
@@ -588,7 +589,7 @@ final class SimulatedHost implements HostEffects, Node.Program {
     return null;
   }
 
-  private void carriedOut(Attempt attempt, Answer answer) {
+  private void carriedOut(Attempt attempt, HypervisorAnswer answer) {
     tell(agent -> agent.carriedOut(attempt.getId(), answer, node.nowS()));
   }
 

@@ -24,8 +24,8 @@ final class SimulatedLane {
   /** TCP, TLS, and the answer to its opening. */
   private static final int OPENING_ROUND_TRIPS = 3;
 
-  private final List<Wire> wires;
-  private final List<Ports.Port> ports;
+  private final List<SimulatedWire> wires;
+  private final List<PortPeaks.Port> ports;
   private final int scale;
   private final double roundTripS;
   private final Trail trail;
@@ -59,7 +59,7 @@ final class SimulatedLane {
 
   SimulatedLane(
       Stream stream,
-      List<Wire> wires,
+      List<SimulatedWire> wires,
       String path,
       int scale,
       double earlierLanesBytes,
@@ -167,7 +167,7 @@ final class SimulatedLane {
     }
     if (next != flowBytesPerS) {
       trail.flows((double) next, nowS);
-      for (Ports.Port port : ports) {
+      for (PortPeaks.Port port : ports) {
         port.change(next - flowBytesPerS, nowS);
       }
     }

@@ -14,14 +14,14 @@ import waves.world.VirtualSwitches;
  */
 final class SimulatedSwitch {
   private final Halls halls;
-  private final Node node;
+  private final SimulatedProcess node;
   private Set<String> guests = Set.of();
   private final List<FlowSamples> drawn = new ArrayList<>();
   private double drawnToS;
   private double spanS;
   private boolean sampling;
 
-  SimulatedSwitch(Halls halls, Node node) {
+  SimulatedSwitch(Halls halls, SimulatedProcess node) {
     this.halls = halls;
     this.node = node;
   }

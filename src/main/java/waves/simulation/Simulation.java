@@ -53,7 +53,7 @@ public final class Simulation {
   final Scene scene;
   final Halls halls;
   final Log log;
-  final Injector injector;
+  final SimulatedFaultInjector injector;
   final Operator operator;
 
   private final double lastOpeningS;
@@ -92,13 +92,13 @@ public final class Simulation {
             0));
     halls = new Halls(scene, setup, scheduleCsv);
     log = new Log(halls, setup.tuning(), setup.schedulers());
-    injector = new Injector(halls, log);
+    injector = new SimulatedFaultInjector(halls, log);
     operator = new Operator(halls, log);
     script(List.of(), _ -> {});
-    log.replicas.forEach(Replica::start);
+    log.replicas.forEach(SimulatedScheduler::start);
     for (SimulatedHost host : halls.hosts.values()) {
-      for (Replica replica : log.replicas) {
-        var line = new Line(scene, halls.network, host, replica);
+      for (SimulatedScheduler replica : log.replicas) {
+        var line = new SimulatedConnection(scene, halls.network, host, replica);
         host.lines.add(line);
         replica.lines.put(host.node.name, line);
       }
@@ -216,7 +216,7 @@ public final class Simulation {
 
   /** The leader's ledger, if there is a leader. */
   @Nullable Ledger ledger() {
-    Replica leader = log.leader();
+    SimulatedScheduler leader = log.leader();
     SchedulerCore core = leader == null ? null : leader.core();
     return core != null && core.ledger().hasInventory() ? core.ledger() : null;
   }

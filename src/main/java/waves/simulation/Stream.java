@@ -42,7 +42,7 @@ final class Stream {
   private final Halls halls;
   private final Scene scene;
   private final Alarm alarm;
-  private final Compressor compressor;
+  private final SimulatedCompressor compressor;
   private final List<SimulatedLane> lanes = new ArrayList<>();
   private final Map<String, Double> closedLanesBytes = new HashMap<>();
   private double closedLanesLeasedBytes;
@@ -63,7 +63,7 @@ final class Stream {
 
   private double diskShare;
 
-  private Hypervisor.@Nullable State lastState;
+  private SimulatedHypervisor.@Nullable State lastState;
   private double leasedUntilClockS = Double.NEGATIVE_INFINITY;
   private double memoryBytesPerS;
 
@@ -102,7 +102,7 @@ final class Stream {
       phase = Phase.COPYING;
       cargo = Steps.constant(new GuestMemory(disk.packed(), cargo.initial().coreBytesPerS()));
     }
-    compressor = new Compressor(cargo);
+    compressor = new SimulatedCompressor(cargo);
     halls.streams.add(this);
     source.brake.add(this);
     destination.brake.add(this);
@@ -190,7 +190,7 @@ final class Stream {
 
   private void turnCompressor(boolean compress) {
     compressor.turn(compress);
-    for (Cores cores : List.of(source.cores, destination.cores)) {
+    for (SimulatedCores cores : List.of(source.cores, destination.cores)) {
       if (compress) {
         cores.add(this);
       } else {
@@ -406,7 +406,7 @@ final class Stream {
         .sum();
   }
 
-  List<Ports.Port> ports() {
+  List<PortPeaks.Port> ports() {
     return halls.ports.between(source.listed, destination.listed);
   }
 
@@ -564,7 +564,7 @@ final class Stream {
         return lane;
       }
     }
-    List<Wire> wires = halls.links.wires(path, source.node.hall, destination.node.hall);
+    List<SimulatedWire> wires = halls.links.wires(path, source.node.hall, destination.node.hall);
     lanes.add(
         new SimulatedLane(
             this,

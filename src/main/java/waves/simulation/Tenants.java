@@ -84,7 +84,7 @@ final class Tenants {
         emptyHosts.clear();
         read.drains().forEach(drain -> emptyHosts.addAll(drain.empty()));
       }
-      case Event.FaultBegan fault when fault.action().equals(Injector.POWER_CUT) ->
+      case Event.FaultBegan fault when fault.action().equals(SimulatedFaultInjector.POWER_CUT) ->
           powerCuts.putAll(fault.id(), fault.names());
       case Event.FaultEnded end -> powerCuts.removeAll(end.id());
       default -> {}

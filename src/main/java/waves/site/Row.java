@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import waves.site.Problems.Place;
 
-/** One row of a {@link Table}. A bad cell is reported, and reads as a harmless value. */
+/** One row of a {@link CsvTable}. A bad cell is reported, and reads as a harmless value. */
 public final class Row {
   private static final Pattern THOUSANDS = Pattern.compile("[1-9]\\d{0,2}[.,]\\d{3}");
 

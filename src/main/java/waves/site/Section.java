@@ -94,7 +94,7 @@ final class Section {
   private void put(NodeTuple entry, List<String> keys) {
     Place at = placeOf(entry.getKeyNode());
     String written = entry.getKeyNode() instanceof ScalarNode name ? name.getValue() : "";
-    String key = Table.key(written);
+    String key = CsvTable.key(written);
     if (!keys.contains(key)) {
       problems.unknown(at, "setting", written, keys);
     } else if (values.putIfAbsent(key, entry.getValueNode()) != null) {

@@ -40,8 +40,8 @@ public record SiteChange(
 
   /** The changes of {@code site.yaml}. */
   public static Stream<SiteChange> ofSettings(Site old, Site next) {
-    var before = Settings.of(old).bySubject();
-    var after = Settings.of(next).bySubject();
+    var before = SiteSettings.of(old).bySubject();
+    var after = SiteSettings.of(next).bySubject();
     return Sets.union(after.keySet(), before.keySet()).stream()
         .flatMap(subject -> ofEntries(subject, before.get(subject), after.get(subject)));
   }

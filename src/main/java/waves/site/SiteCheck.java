@@ -30,7 +30,7 @@ public final class SiteCheck {
   private static final double MOST = 1e9;
 
   private final Problems problems;
-  private final Places places;
+  private final FilePositions places;
   private final Set<String> halls = new LinkedHashSet<>();
   private final Set<String> hostNames = new LinkedHashSet<>();
   private final Set<String> vmNames = new LinkedHashSet<>();
@@ -39,7 +39,7 @@ public final class SiteCheck {
   private final Map<String, Boolean> rackSpread = new HashMap<>();
   private final Map<String, Spellings> spellings = new HashMap<>();
 
-  SiteCheck(Problems problems, Places places) {
+  SiteCheck(Problems problems, FilePositions places) {
     this.problems = problems;
     this.places = places;
   }
@@ -64,38 +64,38 @@ public final class SiteCheck {
    */
   public static void requireDecoded(Site site) {
     var problems = new Problems();
-    new SiteCheck(problems, new Places()).all(site, false);
+    new SiteCheck(problems, new FilePositions()).all(site, false);
     problems.throwIfAny();
   }
 
   /** Adds a site's problems, given where each host and each VM was read from. */
   public static void report(Site site, List<Place> hosts, List<Place> vms, Problems problems) {
-    var places = new Places();
+    var places = new FilePositions();
     places.hosts.addAll(hosts);
     places.vms.addAll(vms);
     new SiteCheck(problems, places).all(site, true);
   }
 
   private void all(Site site, boolean flowsMayStray) {
-    settings(Settings.of(site));
+    settings(SiteSettings.of(site));
     hosts(site.hosts());
     vms(site.vms(), true);
     stores(site.stores(), site.evacuation(), site.vms());
     traffic(site.traffic(), flowsMayStray);
   }
 
-  void settings(Settings settings) {
+  void settings(SiteSettings settings) {
     Set<String> names = new LinkedHashSet<>();
     atMost(places.setting("links"), "links", settings.links(), MOST_LINKS);
     for (int i = 0; i < settings.links().size(); i++) {
-      link(settings.links().get(i), Places.of(places.links, "links", i), names);
+      link(settings.links().get(i), FilePositions.of(places.links, "links", i), names);
     }
     atMost(places.setting("paths"), "paths", settings.paths(), MOST_LINKS);
     Set<String> linkNames = Set.copyOf(names);
     Set<Set<String>> ways = new HashSet<>();
     for (int i = 0; i < settings.paths().size(); i++) {
       GivenPath path = settings.paths().get(i);
-      Place place = Places.of(places.paths, "paths", i);
+      Place place = FilePositions.of(places.paths, "paths", i);
       pathName(place, "link or path", path.name(), names);
       if (!linkNames.containsAll(path.links())) {
         path.links().stream()
@@ -127,11 +127,11 @@ public final class SiteCheck {
   }
 
   void hosts(List<Host> hosts) {
-    atMost(Places.of(places.hosts, "hosts", MOST_HOSTS), "hosts", hosts, MOST_HOSTS);
+    atMost(FilePositions.of(places.hosts, "hosts", MOST_HOSTS), "hosts", hosts, MOST_HOSTS);
     Set<String> reportedHalls = new LinkedHashSet<>();
     for (int i = 0; i < hosts.size(); i++) {
       Host host = hosts.get(i);
-      Place place = Places.of(places.hosts, "hosts", i);
+      Place place = FilePositions.of(places.hosts, "hosts", i);
       unique(place, "host", host.name(), hostNames);
       spelledOnce(place, "host", host.name(), "hosts");
       name(place, "rack", host.rack());
@@ -166,10 +166,10 @@ public final class SiteCheck {
   }
 
   void vms(List<Vm> vms, boolean hostsKnown) {
-    atMost(Places.of(places.vms, "vms", MOST_VMS), "VMs", vms, MOST_VMS);
+    atMost(FilePositions.of(places.vms, "vms", MOST_VMS), "VMs", vms, MOST_VMS);
     for (int i = 0; i < vms.size(); i++) {
       Vm vm = vms.get(i);
-      Place place = Places.of(places.vms, "vms", i);
+      Place place = FilePositions.of(places.vms, "vms", i);
       unique(place, "vm", vm.name(), vmNames);
       if (name(place, "host", vm.host()) && hostsKnown && !hostNames.contains(vm.host())) {
         problems.unknown(place, "host", vm.host(), hostNames);
@@ -199,7 +199,7 @@ public final class SiteCheck {
     Set<String> names = new LinkedHashSet<>();
     for (int i = 0; i < stores.size(); i++) {
       Store store = stores.get(i);
-      Place place = Places.of(places.stores, "stores", i);
+      Place place = FilePositions.of(places.stores, "stores", i);
       unique(place, "store", store.name(), names);
       spelledOnce(place, "store", store.name(), "stores");
       if (name(place, "hall", store.hall())
@@ -222,7 +222,7 @@ public final class SiteCheck {
     }
     for (int i = 0; i < stores.size(); i++) {
       Store store = stores.get(i);
-      Place place = Places.of(places.stores, "stores", i);
+      Place place = FilePositions.of(places.stores, "stores", i);
       if (store.movesTo().equals(store.name())) {
         problems.add(place, "moves_to must name another store");
       } else if (!store.movesTo().isEmpty() && !names.contains(store.movesTo())) {
@@ -234,7 +234,7 @@ public final class SiteCheck {
     for (int i = 0; i < vms.size(); i++) {
       String store = vms.get(i).store();
       if (!store.isEmpty() && !names.contains(store)) {
-        problems.unknown(Places.of(places.vms, "vms", i), "store", store, names);
+        problems.unknown(FilePositions.of(places.vms, "vms", i), "store", store, names);
       }
     }
   }
@@ -269,7 +269,7 @@ public final class SiteCheck {
   void traffic(List<Flow> flows, boolean vmsKnown) {
     for (int i = 0; i < flows.size(); i++) {
       Flow flow = flows.get(i);
-      Place place = Places.of(places.traffic, "traffic", i);
+      Place place = FilePositions.of(places.traffic, "traffic", i);
       for (String vm : List.of(flow.from(), flow.to())) {
         if (vmsKnown && !vmNames.contains(vm)) {
           problems.unknown(place, "VM", vm, vmNames);
@@ -302,7 +302,7 @@ public final class SiteCheck {
     }
   }
 
-  private void evacuation(Settings settings) {
+  private void evacuation(SiteSettings settings) {
     Evacuation evacuation = settings.evacuation();
     Place place = places.setting("evacuate");
     Site site =

@@ -28,8 +28,8 @@ import waves.site.Problems.Place;
 public final class SiteReader {
   private static final int MOST_OVERCOMMIT = 10;
 
-  static final Table HOSTS =
-      new Table(
+  static final CsvTable HOSTS =
+      new CsvTable(
           List.of("host", "hall", "rack", "memory_gib", "cores", "migration_gbps"),
           List.of(
               "migration_cores",
@@ -38,8 +38,8 @@ public final class SiteReader {
               "disk_mb_s",
               "memory_overcommit",
               "dedicated"));
-  static final Table VMS =
-      new Table(
+  static final CsvTable VMS =
+      new CsvTable(
           List.of("vm", "host", "memory_gib", "vcpus"),
           List.of(
               "app",
@@ -66,7 +66,7 @@ public final class SiteReader {
               "packed_rest",
               "dedicated",
               "state"));
-  static final Table TRAFFIC = new Table(List.of("from", "to", "mbps"), List.of());
+  static final CsvTable TRAFFIC = new CsvTable(List.of("from", "to", "mbps"), List.of());
 
   private static final Splitter WORDS =
       Splitter.on(CharMatcher.whitespace().or(CharMatcher.anyOf(",;|"))).omitEmptyStrings();
@@ -93,9 +93,10 @@ public final class SiteReader {
           folder + ": not a site, which is a folder with site.yaml, hosts.csv and vms.csv");
     }
     var problems = new Problems();
-    var places = new Places();
+    var places = new FilePositions();
     var check = new SiteCheck(problems, places);
-    Optional<Settings> settings = Settings.read(folder.resolve("site.yaml"), problems, places);
+    Optional<SiteSettings> settings =
+        SiteSettings.read(folder.resolve("site.yaml"), problems, places);
     settings.ifPresent(check::settings);
     Limits defaults = problems.isEmpty() ? settings.orElseThrow().limits() : STAND_IN;
 
@@ -128,7 +129,7 @@ public final class SiteReader {
 
     problems.throwIfAny();
     problems.noteIgnoredColumns(warnings);
-    Settings read = settings.orElseThrow();
+    SiteSettings read = settings.orElseThrow();
     UnmatchedNames.note(read, hosts.orElseThrow(), vms.orElseThrow(), warnings);
     var site =
         new Site(
@@ -145,8 +146,8 @@ public final class SiteReader {
 
   /** When the sound site in this folder was exported from a cluster, or 0 if it was not. */
   public static long exportedEpochMs(Path folder) throws IOException {
-    return Settings.read(folder.resolve("site.yaml"), new Problems(), new Places())
-        .map(Settings::exportedEpochMs)
+    return SiteSettings.read(folder.resolve("site.yaml"), new Problems(), new FilePositions())
+        .map(SiteSettings::exportedEpochMs)
         .orElse(0L);
   }
 
@@ -205,7 +206,7 @@ public final class SiteReader {
 
   /** Reads another file in the format of {@code traffic.csv}, about the VMs of a sound site. */
   public static List<Flow> readTraffic(Path file, Site site, Problems problems) throws IOException {
-    var places = new Places();
+    var places = new FilePositions();
     List<Flow> traffic = flows(file, problems, places);
     var check = new SiteCheck(problems, places);
     check.vms(site.vms(), false);
@@ -215,10 +216,11 @@ public final class SiteReader {
 
   /** Whether a file in the format of {@code traffic.csv} has any row, whichever VMs it names. */
   public static boolean hasTraffic(Path file) throws IOException {
-    return !flows(file, new Problems(), new Places()).isEmpty();
+    return !flows(file, new Problems(), new FilePositions()).isEmpty();
   }
 
-  private static List<Flow> flows(Path file, Problems problems, Places places) throws IOException {
+  private static List<Flow> flows(Path file, Problems problems, FilePositions places)
+      throws IOException {
     return Files.exists(file)
         ? rows(TRAFFIC, file, problems, places.traffic, SiteReader::flow).orElse(List.of())
         : List.of();
@@ -229,7 +231,7 @@ public final class SiteReader {
   }
 
   private static <T> Optional<List<T>> rows(
-      Table table, Path file, Problems problems, List<Place> places, Function<Row, T> parser)
+      CsvTable table, Path file, Problems problems, List<Place> places, Function<Row, T> parser)
       throws IOException {
     List<T> items = new ArrayList<>();
     boolean read =
@@ -297,7 +299,7 @@ public final class SiteReader {
         words(row, "ips"),
         row.text("cold_move_reason"),
         new CompressionPolicy(
-            row.parsed("compress", Settings::truth, true),
+            row.parsed("compress", SiteSettings::truth, true),
             row.optional("packed", 1),
             row.optional("on_disk", 1),
             row.optional("packed_rest", 1)),

@@ -23,7 +23,7 @@ public final class SiteWriter {
   /** Notes in {@code site.yaml} that these were a cluster's rules at that time, unless it is 0. */
   public static void write(Site site, long exportedEpochMs, Path folder) throws IOException {
     Files.createDirectories(folder);
-    Settings.of(site, exportedEpochMs).write(folder.resolve("site.yaml"));
+    SiteSettings.of(site, exportedEpochMs).write(folder.resolve("site.yaml"));
     SiteReader.HOSTS.write(
         folder.resolve("hosts.csv"), site.hosts(), host -> cells(host, site.limits()));
     SiteReader.VMS.write(folder.resolve("vms.csv"), site.vms(), vm -> cells(vm, site.limits()));

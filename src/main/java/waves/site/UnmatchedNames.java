@@ -14,7 +14,8 @@ import java.util.stream.Stream;
 final class UnmatchedNames {
   private UnmatchedNames() {}
 
-  static void note(Settings settings, List<Host> hosts, List<Vm> vms, Consumer<String> warnings) {
+  static void note(
+      SiteSettings settings, List<Host> hosts, List<Vm> vms, Consumer<String> warnings) {
     noteIdleLinks(settings, hosts, warnings);
     noteOwnRacks(settings.stores(), hosts, warnings);
     noteUnlimited(hosts, vms, warnings);
@@ -22,7 +23,7 @@ final class UnmatchedNames {
 
   /** A mistyped hall would take a link out of the night without a word. */
   private static void noteIdleLinks(
-      Settings settings, List<Host> hosts, Consumer<String> warnings) {
+      SiteSettings settings, List<Host> hosts, Consumer<String> warnings) {
     Set<String> halls = hosts.stream().map(Host::hall).collect(Collectors.toSet());
     List<LinkPath> paths = new ArrayList<>();
     settings.paths().forEach(path -> path.over(settings.links()).ifPresent(paths::add));

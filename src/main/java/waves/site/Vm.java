@@ -265,7 +265,7 @@ public record Vm(
 
   /** The memory that it takes on its host. */
   public long roomBytes() {
-    return isShutOff() ? 0 : memoryBytes;
+    return isShutOff() ? rules.reservedBytes() : memoryBytes;
   }
 
   /** The VM as plans and moves see it, where only its row says how much memory it has saved. */
@@ -274,13 +274,14 @@ public record Vm(
   }
 
   /**
-   * The VM as plans and moves see it. One that is shut off needs no cores or dedicated parts and
-   * writes nothing, and the memory that its move sends is only its stored state.
+   * The VM as plans and moves see it. One that is shut off needs no dedicated parts, and no cores
+   * unless its cloud reserves them. It writes nothing, and the memory that its move sends is only
+   * its stored state.
    */
   public Vm asItMoves(long stateBytes) {
     return !isShutOff()
         ? this
-        : withPower(power, 0)
+        : withPower(power, rules.reservedBytes() > 0 ? vcpus : 0)
             .withMemory(Math.max(LEAST_STATE_BYTES, stateBytes))
             .withGuesses(0.0, 0L)
             .withColdMoveReason(null)

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param claims the things of which a host has one, such as a fixed port, that both it and another
  *     VM would take. Only the leader knows them, and they are never logged
  * @param target the hosts to which its present request limits it
+ * @param reservedBytes the memory that its cloud reserves for it while it is shut off, together
+ *     with its vCPUs. It is 0 for any other VM
  */
 public record VmRules(
     List<String> needs,
@@ -34,7 +36,8 @@ public record VmRules(
     List<String> emptiedHosts,
     Dedicated dedicated,
     List<String> claims,
-    @JsonIgnore Target target) {
+    @JsonIgnore Target target,
+    @JsonIgnore long reservedBytes) {
   public static final VmRules NONE = new VmRules(List.of(), false, "", null, null);
 
   public VmRules {
@@ -59,7 +62,8 @@ public record VmRules(
         List.of(),
         Dedicated.NONE,
         List.of(),
-        Target.ANY);
+        Target.ANY,
+        0);
   }
 
   public boolean hasWindow() {
@@ -77,7 +81,8 @@ public record VmRules(
         emptiedHosts,
         dedicated,
         claims,
-        target);
+        target,
+        reservedBytes);
   }
 
   public VmRules withWindow(@Nullable Moment opens, @Nullable Moment closes) {
@@ -91,7 +96,8 @@ public record VmRules(
         emptiedHosts,
         dedicated,
         claims,
-        target);
+        target,
+        reservedBytes);
   }
 
   VmRules withOwnHosts(List<String> hosts) {
@@ -105,7 +111,8 @@ public record VmRules(
         emptiedHosts,
         dedicated,
         claims,
-        target);
+        target,
+        reservedBytes);
   }
 
   public VmRules withDedicated(Dedicated own) {
@@ -119,7 +126,8 @@ public record VmRules(
         emptiedHosts,
         own,
         claims,
-        target);
+        target,
+        reservedBytes);
   }
 
   public VmRules withClaims(List<String> things) {
@@ -133,7 +141,8 @@ public record VmRules(
         emptiedHosts,
         dedicated,
         things,
-        target);
+        target,
+        reservedBytes);
   }
 
   public VmRules withEmptiedHosts(List<String> hosts) {
@@ -147,7 +156,8 @@ public record VmRules(
         hosts,
         dedicated,
         claims,
-        target);
+        target,
+        reservedBytes);
   }
 
   public VmRules withTarget(Target hosts) {
@@ -163,7 +173,23 @@ public record VmRules(
             emptiedHosts,
             dedicated,
             claims,
-            hosts);
+            hosts,
+            reservedBytes);
+  }
+
+  public VmRules withReservedBytes(long bytes) {
+    return new VmRules(
+        needs,
+        spreadByRack,
+        softSpreadGroup,
+        notBefore,
+        notAfter,
+        ownHosts,
+        emptiedHosts,
+        dedicated,
+        claims,
+        target,
+        bytes);
   }
 
   /** Whether its window ends at a date and time that has passed. */

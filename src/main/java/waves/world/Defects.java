@@ -9,10 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import waves.site.CsvTable;
 import waves.site.Host;
 import waves.site.Problems;
 import waves.site.Site;
-import waves.site.Table;
 import waves.site.Vm;
 
 /**
@@ -23,7 +23,8 @@ import waves.site.Vm;
 public record Defects(Map<Defect, Double> mendedAtS) {
   public static final Defects NONE = new Defects(Map.of());
 
-  private static final Table TABLE = new Table(List.of("defect", "target"), List.of("until_s"));
+  private static final CsvTable TABLE =
+      new CsvTable(List.of("defect", "target"), List.of("until_s"));
 
   /** One way for moves to fail. */
   public enum Kind {

@@ -7,11 +7,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import waves.site.CsvTable;
 import waves.site.Host;
 import waves.site.Problems;
 import waves.site.Row;
 import waves.site.Site;
-import waves.site.Table;
 import waves.world.Fault.Action;
 import waves.world.Fault.Kind;
 import waves.world.Fault.Step;
@@ -19,8 +19,8 @@ import waves.world.Fault.Target;
 
 /** Reads and writes {@code faults.csv}. */
 final class FaultFile {
-  private static final Table TABLE =
-      new Table(List.of("at_s", "action", "target"), List.of("for_s", "step", "amount"));
+  private static final CsvTable TABLE =
+      new CsvTable(List.of("at_s", "action", "target"), List.of("for_s", "step", "amount"));
 
   private final Site site;
   private final Problems problems;
@@ -125,7 +125,7 @@ final class FaultFile {
   private <E extends Enum<E>> Optional<E> word(Row row, String what, String text, E[] values) {
     Optional<E> found =
         Arrays.stream(values)
-            .filter(value -> value.name().equalsIgnoreCase(Table.key(text)))
+            .filter(value -> value.name().equalsIgnoreCase(CsvTable.key(text)))
             .findFirst();
     if (found.isEmpty()) {
       List<String> words = Arrays.stream(values).map(Fault::word).toList();

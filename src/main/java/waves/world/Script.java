@@ -15,11 +15,11 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.commons.text.StringTokenizer;
 import org.apache.commons.text.matcher.StringMatcherFactory;
+import waves.site.CsvTable;
 import waves.site.Host;
 import waves.site.Problems;
 import waves.site.Row;
 import waves.site.Site;
-import waves.site.Table;
 import waves.site.Vm;
 
 /**
@@ -29,9 +29,9 @@ import waves.site.Vm;
 public record Script(List<Churn> churn, List<Line> commands) {
   public static final Script NONE = new Script(List.of(), List.of());
 
-  private static final Table CHURN =
-      new Table(List.of("at_s", "action", "vm"), List.of("host", "memory_gib", "vcpus"));
-  private static final Table COMMANDS = new Table(List.of("at_s", "command"), List.of());
+  private static final CsvTable CHURN =
+      new CsvTable(List.of("at_s", "action", "vm"), List.of("host", "memory_gib", "vcpus"));
+  private static final CsvTable COMMANDS = new CsvTable(List.of("at_s", "command"), List.of());
   private static final double MOST = 1e9;
 
   /** What a tenant does to a VM. */

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import waves.site.CsvTable;
 import waves.site.Flow;
 import waves.site.Link;
 import waves.site.OnDisk;
@@ -23,20 +24,20 @@ import waves.site.Problems;
 import waves.site.Row;
 import waves.site.Site;
 import waves.site.SiteReader;
-import waves.site.Table;
 import waves.site.Vm;
 import waves.world.Steps.Change;
 
 /** Reads a site folder with its {@code lab/}, of which any file may be missing. */
 public final class WorldReader {
-  static final Table GUESTS =
-      new Table(List.of("vm", "at_s", "dirty_mb_s"), List.of("hot_gib", "tail_mb_s"));
-  static final Table MEMORY =
-      new Table(List.of("vm", "packed", "core_mb_s"), List.of("on_disk", "packed_rest", "at_s"));
-  static final Table DISKS =
-      new Table(List.of("vm", "write_mb_s", "hot_gib"), List.of("tail_mb_s", "packed"));
-  static final Table LINKS = new Table(List.of("link", "at_s", "gbps", "tenant_gbps"), List.of());
-  static final Table COUNTERS = new Table(List.of("link", "refresh_s"), List.of());
+  static final CsvTable GUESTS =
+      new CsvTable(List.of("vm", "at_s", "dirty_mb_s"), List.of("hot_gib", "tail_mb_s"));
+  static final CsvTable MEMORY =
+      new CsvTable(List.of("vm", "packed", "core_mb_s"), List.of("on_disk", "packed_rest", "at_s"));
+  static final CsvTable DISKS =
+      new CsvTable(List.of("vm", "write_mb_s", "hot_gib"), List.of("tail_mb_s", "packed"));
+  static final CsvTable LINKS =
+      new CsvTable(List.of("link", "at_s", "gbps", "tenant_gbps"), List.of());
+  static final CsvTable COUNTERS = new CsvTable(List.of("link", "refresh_s"), List.of());
 
   private static final double LEAST_PACKED = 0.001;
   private static final double LEAST_REFRESH_S = 0.01;
@@ -144,7 +145,7 @@ public final class WorldReader {
 
   /** Reads a table whose first column names an owner, and whose rows hold from {@code at_s}. */
   private <O, T> Map<String, Steps<T>> steps(
-      Table table,
+      CsvTable table,
       Path file,
       Map<String, O> owners,
       Function<O, T> initial,

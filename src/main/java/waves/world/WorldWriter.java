@@ -15,8 +15,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import waves.site.CsvTable;
 import waves.site.SiteWriter;
-import waves.site.Table;
 import waves.site.Vm;
 import waves.world.Steps.Change;
 
@@ -102,7 +102,7 @@ public final class WorldWriter {
   }
 
   private static <T> void write(
-      Table table, Path file, Map<String, Steps<T>> all, Function<T, List<Double>> figures)
+      CsvTable table, Path file, Map<String, Steps<T>> all, Function<T, List<Double>> figures)
       throws IOException {
     List<List<Object>> rows = new ArrayList<>();
     all.forEach((name, steps) -> {

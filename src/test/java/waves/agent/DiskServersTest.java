@@ -17,13 +17,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import waves.agent.ceph.CephLogin;
 import waves.agent.ceph.ClusterMap;
-import waves.agent.hypervisor.Storage;
+import waves.agent.hypervisor.HostStorage;
 import waves.agent.storage.Disk;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.control.proto.OpenFile.Trace;
 
-final class DiskServersTest implements Storage {
+final class DiskServersTest implements HostStorage {
   private final List<Disk> plugged = new ArrayList<>();
   private List<String> files = List.of();
   private Map<String, Path> folders = Map.of();

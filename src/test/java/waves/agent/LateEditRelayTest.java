@@ -68,7 +68,7 @@ final class LateEditRelayTest {
             new Machinery(
                 Reflection.newProxy(Hypervisor.class, (_, _, _) -> Optional.of(edits)),
                 new CommandQueues(),
-                new Loop(ProcessClock.machine()),
+                new AgentLoop(ProcessClock.machine()),
                 scheduler,
                 new PauseTimes(_ -> Optional.empty())));
     hosts.put(host, relay);

@@ -11,8 +11,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import waves.agent.compression.CompressionStage;
+import waves.agent.hypervisor.GuestMonitoring;
 import waves.agent.hypervisor.Hypervisor;
-import waves.agent.hypervisor.Monitoring;
 import waves.net.ProcessClock;
 
 class PageSamplerTest {
@@ -20,9 +20,9 @@ class PageSamplerTest {
   void aHostOfManyGuestsSamplesEachOnceAndTwoAtATime() {
     List<Object> sampled = new CopyOnWriteArrayList<>();
     var gate = new Semaphore(0);
-    Monitoring monitoring =
+    GuestMonitoring monitoring =
         Reflection.newProxy(
-            Monitoring.class,
+            GuestMonitoring.class,
             (_, _, arguments) -> {
               sampled.add(arguments[0]);
               gate.acquire();
@@ -32,7 +32,7 @@ class PageSamplerTest {
         new Machinery(
             Reflection.newProxy(Hypervisor.class, (_, _, _) -> Optional.of(monitoring)),
             new CommandQueues(),
-            new Loop(ProcessClock.machine()),
+            new AgentLoop(ProcessClock.machine()),
             Reflection.newProxy(Uplink.class, (_, _, _) -> null),
             new PauseTimes(_ -> Optional.empty()));
     var sampler = new PageSampler(machinery, new CompressionStage(1), () -> {});

@@ -2,8 +2,8 @@ package waves.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static waves.audit.History.MB;
-import static waves.audit.Verdict.BROKEN;
-import static waves.audit.Verdict.UNKNOWN;
+import static waves.audit.PromiseVerdict.BROKEN;
+import static waves.audit.PromiseVerdict.UNKNOWN;
 
 import java.util.List;
 import java.util.Map;

@@ -25,7 +25,7 @@ class DrainsAuditTest {
   }
 
   private static void breaks(String promise, String words, History night) {
-    assertThat(night.failures()).containsEntry(promise, Verdict.BROKEN);
+    assertThat(night.failures()).containsEntry(promise, PromiseVerdict.BROKEN);
     assertThat(night.judge().findings().get(promise)).anyMatch(one -> one.contains(words));
   }
 
@@ -62,7 +62,8 @@ class DrainsAuditTest {
               rolling()
                   .ask(43, Action.GIVE_BACK, 0, "patch", "b1")
                   .ask(42.5, Action.LEAVE_OUT, 0, dropped));
-      assertThat(night.failures().get("durable") == Verdict.BROKEN).isEqualTo(dropped.equals("c1"));
+      assertThat(night.failures().get("durable") == PromiseVerdict.BROKEN)
+          .isEqualTo(dropped.equals("c1"));
     }
   }
 
@@ -70,7 +71,7 @@ class DrainsAuditTest {
   void andNotIfTheDrainWasSeenToWaitForThatHostAgain() {
     History night =
         rolling().ask(35, Action.LEAVE_OUT, 0, "b2").ask(43, Action.GIVE_BACK, 0, "patch", "b1");
-    assertThat(repeated(night).failures()).containsEntry("durable", Verdict.BROKEN);
+    assertThat(repeated(night).failures()).containsEntry("durable", PromiseVerdict.BROKEN);
   }
 
   @Test
@@ -397,7 +398,7 @@ class DrainsAuditTest {
   void aMoveBackWaitsOnlyForADrainsMove() {
     History night =
         again(drainedTwice(), "one", 2, "c1", "b2", 70).ask(44, Action.MOVE_BACK, 0, "one");
-    assertThat(night.failures()).doesNotContainEntry("durable", Verdict.BROKEN);
+    assertThat(night.failures()).doesNotContainEntry("durable", PromiseVerdict.BROKEN);
 
     night.without(event -> event instanceof Event.Request asked && asked.names().contains("next"));
     assertThat(unasked(night)).hasSize(2);

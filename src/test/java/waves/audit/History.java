@@ -195,14 +195,14 @@ final class History {
       record.add(new Event.Closed(0, "witness", events.size()));
     }
     return Audit.judge(
-        new Night(
+        new RunEvidence(
             World.asGuessed(withThirdHall(withTraffic(site())).withStores(stores)),
             List.of(record)));
   }
 
   /** The verdicts other than held. */
-  Map<String, Verdict> failures() {
-    return Maps.filterValues(judge().promises(), verdict -> verdict != Verdict.HELD);
+  Map<String, PromiseVerdict> failures() {
+    return Maps.filterValues(judge().promises(), verdict -> verdict != PromiseVerdict.HELD);
   }
 
   private Site withThirdHall(Site site) {

@@ -1,9 +1,9 @@
 package waves.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static waves.audit.Verdict.BROKEN;
-import static waves.audit.Verdict.HELD;
-import static waves.audit.Verdict.UNKNOWN;
+import static waves.audit.PromiseVerdict.BROKEN;
+import static waves.audit.PromiseVerdict.HELD;
+import static waves.audit.PromiseVerdict.UNKNOWN;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -230,7 +230,7 @@ class SafeRacksCheckTest {
     return History.clean().racks(30, "a1").add(new Event.Receiving(40, "solo", "a1"));
   }
 
-  private static @Nullable Verdict verdict(History night) {
+  private static @Nullable PromiseVerdict verdict(History night) {
     return night.judge().promises().get("safe-racks");
   }
 }

@@ -28,7 +28,8 @@ class PausedGuestsTest {
   void anOlderAgentsRefusalIsHeldAgainstTheGuestAndNotItsHost() {
     AttemptReport refusal =
         AttemptReport.newBuilder()
-            .setFailure("Unrecognized field \"paused\" (class waves.agent.libvirt.Description)")
+            .setFailure(
+                "Unrecognized field \"paused\" (class waves.agent.libvirt.DomainDescription)")
             .build();
     assertThat(PausedGuests.explained(refusal).getRefusedGuest()).isTrue();
     assertThat(PausedGuests.explained(refusal).getFailure()).endsWith("upgrade that agent");

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import waves.lab.cluster.Nodes;
 import waves.lab.cluster.RunFolder;
-import waves.lab.cluster.Survivors;
+import waves.lab.cluster.RunningProcesses;
 import waves.lab.link.LinkNews;
 import waves.lab.link.LinkSetup;
 import waves.net.ClusterFile;
@@ -93,7 +93,7 @@ class DrainIT {
   @AfterEach
   void stopLab() throws IOException {
     started.forEach(Process::destroyForcibly);
-    Survivors.end(Survivors.of(new RunFolder(out())), Duration.ZERO);
+    RunningProcesses.end(RunningProcesses.of(new RunFolder(out())), Duration.ZERO);
     client.close();
   }
 

@@ -22,7 +22,7 @@ import waves.audit.evidence.Event;
 import waves.audit.evidence.EvidenceFiles;
 import waves.lab.cluster.Nodes;
 import waves.lab.cluster.RunFolder;
-import waves.lab.cluster.Survivors;
+import waves.lab.cluster.RunningProcesses;
 import waves.site.Json;
 import waves.world.Defects;
 
@@ -70,7 +70,7 @@ class LabIT {
   void stopWhatAFailureLeft() throws IOException {
     started.forEach(Process::destroyForcibly);
     if (Files.exists(out())) {
-      Survivors.end(survivors(), Duration.ZERO);
+      RunningProcesses.end(survivors(), Duration.ZERO);
     }
   }
 
@@ -268,7 +268,7 @@ class LabIT {
   }
 
   private List<ProcessHandle> survivors() throws IOException {
-    return Survivors.of(new RunFolder(out()));
+    return RunningProcesses.of(new RunFolder(out()));
   }
 
   private Path site() {

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import waves.lab.cluster.Layout;
+import waves.lab.cluster.LabLayout;
 import waves.lab.cluster.Machines;
 import waves.lab.cluster.RunFolder;
 import waves.site.BadInput;
@@ -84,8 +84,8 @@ class LabSettingsTest {
   @Test
   void everyMachineWorksOutTheSameLayoutWithTheHallsApart() throws IOException {
     List<String> all = List.of("s0", "s1", "s2", "a", "b");
-    Layout onA = Layout.of(World.asGuessed(site), 3, new Machines(all, "a", out));
-    Layout onScheduler = Layout.of(World.asGuessed(site), 3, new Machines(all, "s1", out));
+    LabLayout onA = LabLayout.of(World.asGuessed(site), 3, new Machines(all, "a", out));
+    LabLayout onScheduler = LabLayout.of(World.asGuessed(site), 3, new Machines(all, "s1", out));
 
     assertThat(onA).usingRecursiveComparison().ignoringFields("here").isEqualTo(onScheduler);
     assertThat(onA.agentsHere()).isNotEmpty().allMatch(each -> each.host().hall().equals("hall-a"));

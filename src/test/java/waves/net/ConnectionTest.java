@@ -59,7 +59,7 @@ class ConnectionTest {
   void carriesMessagesInOrderAndDialsAgainAfterAClose() throws Exception {
     End client = new End();
     var handler = Connection.handler(StringValue.parser(), client);
-    try (Redialer _ = Redialer.start(clientContext, null, address(), handler, Need.IDLE)) {
+    try (Redialer _ = Redialer.start(clientContext, null, address(), handler, DialPriority.IDLE)) {
       Connection<StringValue> first = client.connections.take();
       List<String> texts = List.of("one", "", "x".repeat(100_000));
       texts.forEach(text -> first.send(StringValue.of(text)));
@@ -90,7 +90,7 @@ class ConnectionTest {
     acceptor.start(
         Credentials.load(folder, SERVER), noted, Connection.handler(StringValue.parser(), server));
     clientContext = Credentials.load(folder, CLIENT).context(noted);
-    try (Redialer _ = redial(new End(), Need.IDLE)) {
+    try (Redialer _ = redial(new End(), DialPriority.IDLE)) {
       server.connections.take();
     }
     assertThat(threads).hasSize(2).noneMatch(Thread::isVirtual);
@@ -120,7 +120,7 @@ class ConnectionTest {
   void dropsASilentPeerAndKeepsAnIdleOne() throws Exception {
     End idle = new End();
     var handler = Connection.handler(StringValue.parser(), idle);
-    try (Redialer _ = Redialer.start(clientContext, null, address(), handler, Need.IDLE)) {
+    try (Redialer _ = Redialer.start(clientContext, null, address(), handler, DialPriority.IDLE)) {
       Connection<StringValue> kept = server.connections.take();
       try (SecureSocket _ = dial()) {
         assertThat(server.events.poll(20, SECONDS)).contains("timed out");
@@ -148,15 +148,15 @@ class ConnectionTest {
 
     End idle = new End();
     End givenAMove = new End();
-    try (Redialer _ = redial(idle, Need.IDLE);
-        Redialer later = redial(givenAMove, Need.IDLE)) {
+    try (Redialer _ = redial(idle, DialPriority.IDLE);
+        Redialer later = redial(givenAMove, DialPriority.IDLE)) {
       heldBack.await();
-      later.setNeed(Need.MOVING);
+      later.setNeed(DialPriority.MOVING);
       givenAMove.connections.take();
       assertThat(queue.hasSeenStoppedGuest()).isFalse();
 
       End stopped = new End();
-      try (Redialer _ = redial(stopped, Need.STOPPED_GUEST)) {
+      try (Redialer _ = redial(stopped, DialPriority.STOPPED_GUEST)) {
         stopped.connections.take();
       }
       assertThat(queue.hasSeenStoppedGuest()).isTrue();
@@ -181,13 +181,13 @@ class ConnectionTest {
     assertThat(server.connections).isEmpty();
   }
 
-  private Redialer redial(End client, Need need) {
+  private Redialer redial(End client, DialPriority need) {
     var handler = Connection.handler(StringValue.parser(), client);
     return Redialer.start(clientContext, null, address(), handler, need);
   }
 
   private SecureSocket dial() throws IOException {
-    return SecureSocket.dial(clientContext, new Socket(), null, address(), Need.IDLE);
+    return SecureSocket.dial(clientContext, new Socket(), null, address(), DialPriority.IDLE);
   }
 
   private Address address() {

@@ -45,16 +45,16 @@ final class HandshakeQueueTest {
     peers.add(
         waiting(() ->
             queue.resume(
-                Need.IDLE,
+                DialPriority.IDLE,
                 () -> {
                   busy.countDown();
                   free.join();
                 })));
     busy.await();
-    for (Need need : List.of(Need.values()).reversed()) {
+    for (DialPriority need : List.of(DialPriority.values()).reversed()) {
       peers.add(waiting(() -> queue.begin(need, System.nanoTime(), () -> order.add(need + ""))));
     }
-    peers.add(waiting(() -> queue.resume(Need.IDLE, () -> order.add("begun"))));
+    peers.add(waiting(() -> queue.resume(DialPriority.IDLE, () -> order.add("begun"))));
 
     free.complete(true);
     for (Thread peer : peers) {

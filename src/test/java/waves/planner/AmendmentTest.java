@@ -14,7 +14,7 @@ import waves.planner.cost.Backlog;
 import waves.planner.work.Controls;
 import waves.planner.work.DrainTerms;
 import waves.planner.work.Goal;
-import waves.planner.work.Progress;
+import waves.planner.work.ProgressSoFar;
 import waves.planner.work.Unit;
 import waves.site.Site;
 
@@ -32,7 +32,7 @@ class AmendmentTest {
   }
 
   private static @Nullable Plan amended(Backlog now) {
-    return Amendment.of(PLAN, now, Map.of(), Map.of(), Progress.NONE);
+    return Amendment.of(PLAN, now, Map.of(), Map.of(), ProgressSoFar.NONE);
   }
 
   @Test

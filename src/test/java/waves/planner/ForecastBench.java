@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import waves.audit.Audit;
-import waves.audit.Night;
+import waves.audit.RunEvidence;
 import waves.audit.Summary;
 import waves.planner.cost.Backlog;
 import waves.planner.links.LinkState;
@@ -98,6 +98,6 @@ final class ForecastBench {
   static Summary simulate(World world) {
     Setup setup = new Setup(1, 3, 1, 1, Policies.waves(Order.GRAPH));
     var evidence = new Simulation(world, setup, Writer.nullWriter()).run((_, _) -> {});
-    return Audit.judge(new Night(world, List.of(evidence)));
+    return Audit.judge(new RunEvidence(world, List.of(evidence)));
   }
 }

@@ -14,8 +14,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import waves.planner.cost.Backlog;
 import waves.planner.cost.CostModel;
-import waves.planner.cost.Job;
 import waves.planner.cost.PlannedLinks;
+import waves.planner.cost.PlanningJob;
 import waves.planner.cost.Predictor;
 import waves.planner.cost.Resources;
 import waves.planner.graph.Arrangement;
@@ -42,14 +42,14 @@ final class OrderBench {
   private final World world;
   private final Site site;
   private final double budgetBytesPerS;
-  private final List<Job> units;
+  private final List<PlanningJob> units;
 
   private OrderBench(World world) {
     this.world = world;
     site = world.site();
     budgetBytesPerS = site.crossings().stream().mapToDouble(site::budgetBytesPerS).sum();
     Backlog backlog = Backlog.of(site, 0);
-    units = Job.of(backlog);
+    units = PlanningJob.of(backlog);
     var resources = new Resources();
     units.forEach(job -> job.route(resources, backlog));
     units.forEach(
@@ -59,7 +59,7 @@ final class OrderBench {
                 CostModel.of(site),
                 new PlannedLinks(backlog, Map.of()),
                 new Traffic(site),
-                units.stream().mapToDouble(Job::sizeBytes).sum())
+                units.stream().mapToDouble(PlanningJob::sizeBytes).sum())
             ::predict);
   }
 
@@ -92,15 +92,15 @@ final class OrderBench {
         .toList();
   }
 
-  private List<Job> by(Function<Vm, String> label) {
+  private List<PlanningJob> by(Function<Vm, String> label) {
     return units.stream()
         .sorted(
-            Comparator.<Job, String>comparing(unit -> label.apply(unit.vms().getFirst()))
+            Comparator.<PlanningJob, String>comparing(unit -> label.apply(unit.vms().getFirst()))
                 .thenComparing(unit -> unit.name))
         .toList();
   }
 
-  private List<Job> byWaves(List<Flow> flows) {
+  private List<PlanningJob> byWaves(List<Flow> flows) {
     Site told =
         new Site(site.links(), site.limits(), site.evacuation(), site.hosts(), site.vms(), flows);
     var links = new PlannedLinks(Backlog.of(told, 0), Map.of());
@@ -109,8 +109,8 @@ final class OrderBench {
   }
 
   /** Recursive bisection numbers its parts from one end of the tree to the other. */
-  private List<Job> byMetis(List<Flow> flows) throws IOException, InterruptedException {
-    List<Job> nodes = by(Vm::app);
+  private List<PlanningJob> byMetis(List<Flow> flows) throws IOException, InterruptedException {
+    List<PlanningJob> nodes = by(Vm::app);
     Graph graph = graph(nodes, flows);
     List<String> lines = new ArrayList<>(List.of(graph.nodes() + " " + graph.edges() + " 011"));
     for (int node = 0; node < graph.nodes(); node++) {
@@ -134,13 +134,13 @@ final class OrderBench {
     return IntStream.of(Arrangement.sortedBy(parts)).mapToObj(nodes::get).toList();
   }
 
-  private double chatterTb(List<Job> order) {
+  private double chatterTb(List<PlanningJob> order) {
 
     int[] line = IntStream.range(0, order.size()).toArray();
     return Arrangement.cost(graph(order, world.traffic()), line) / budgetBytesPerS / 1e12;
   }
 
-  private static Graph graph(List<Job> units, List<Flow> flows) {
+  private static Graph graph(List<PlanningJob> units, List<Flow> flows) {
     Graph.Builder graph = new Graph.Builder(units.size());
     Map<String, Integer> nodes = new HashMap<>();
     for (int node = 0; node < units.size(); node++) {

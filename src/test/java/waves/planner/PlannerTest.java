@@ -27,7 +27,7 @@ import waves.planner.placement.PlacementTest;
 import waves.planner.work.Blocked;
 import waves.planner.work.Controls;
 import waves.planner.work.Goal;
-import waves.planner.work.Progress;
+import waves.planner.work.ProgressSoFar;
 import waves.planner.work.Unit;
 import waves.site.Hop;
 import waves.site.Moment;
@@ -171,14 +171,14 @@ class PlannerTest {
             backlog,
             Map.of(),
             Map.of(),
-            new Progress(Map.of("one", "b0", "three", "b0"), Map.of(), Map.of(), Set.of()));
+            new ProgressSoFar(Map.of("one", "b0", "three", "b0"), Map.of(), Map.of(), Set.of()));
     assertThat(again.blocked()).extracting(Blocked::vm).containsExactly("two");
     again =
         Planner.replan(
             backlog,
             Map.of(),
             Map.of(),
-            new Progress(Map.of("one", "gone", "two", "b0"), Map.of(), Map.of(), Set.of()));
+            new ProgressSoFar(Map.of("one", "gone", "two", "b0"), Map.of(), Map.of(), Set.of()));
     assertThat(again.blocked()).extracting(Blocked::vm).containsExactly("three");
   }
 
@@ -427,7 +427,7 @@ class PlannerTest {
     hall.vms.add(
         Hall.vm("vm", "a0", 8, 2, "", "")
             .withRules(new VmRules(List.of(), false, "", null, Moment.after(600))));
-    var sent = new Progress(Map.of(), Map.of("vm", 0.0), Map.of(), Set.of());
+    var sent = new ProgressSoFar(Map.of(), Map.of("vm", 0.0), Map.of(), Set.of());
     assertThat(
             Planner.replan(Backlog.of(hall.site(), 1), Map.of(), Map.of(), sent).forecast().timeS())
         .isZero();

@@ -26,7 +26,7 @@ import waves.scheduler.StillDispatcher;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.Night;
 import waves.scheduler.api.ReadToken;
-import waves.scheduler.view.NightReport;
+import waves.scheduler.view.EvacuationReport;
 import waves.site.Host;
 import waves.site.Json;
 import waves.site.Shell;
@@ -215,7 +215,7 @@ class PageIT {
          "usage": [], "actions": []}
         """
             .formatted(Json.pretty(name), Json.pretty(fix));
-    Report report = NightReport.of(Json.MAPPER.readValue(night, Night.class));
+    Report report = EvacuationReport.of(Json.MAPPER.readValue(night, Night.class));
     try (var browser = new Browser()) {
       browser.open(ReportFiles.write(report, folder).toUri().toString());
       var softly = new SoftAssertions();
@@ -290,7 +290,7 @@ class PageIT {
            {"host": "a  2", "hall": "east", "rack": "row  2", "state": "OFF", "off": true}],
          "usage": [], "actions": []}
         """;
-    Report report = NightReport.of(Json.MAPPER.readValue(night, Night.class));
+    Report report = EvacuationReport.of(Json.MAPPER.readValue(night, Night.class));
     try (var browser = new Browser()) {
       browser.open(ReportFiles.write(report, folder).toUri().toString());
       var softly = new SoftAssertions();

@@ -71,7 +71,7 @@ class ReportTest {
             null,
             null,
             "");
-    assertThat(Figures.costs(List.of(row), 2L << 30))
+    assertThat(ReportFigures.costs(List.of(row), 2L << 30))
         .contains(
             new Report.Figure("Sent", "5.0 GiB"), new Report.Figure("On the links", "2.0 GiB"));
   }

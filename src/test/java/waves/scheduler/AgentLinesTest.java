@@ -32,9 +32,9 @@ import waves.net.CertificateAuthority;
 import waves.net.ClusterFile;
 import waves.net.Connection;
 import waves.net.Credentials;
+import waves.net.DialPriority;
 import waves.net.Identity;
 import waves.net.Keys;
-import waves.net.Need;
 import waves.net.Redialer;
 import waves.net.Revocations;
 
@@ -157,16 +157,16 @@ class AgentLinesTest implements AgentLines.Listener, Connection.Listener<ToAgent
 
           assertThat(said)
               .containsExactly(ToScheduler.BodyCase.LISTING, ToScheduler.BodyCase.REPORT);
-          assertThat(ahead).hasValueLessThanOrEqualTo(Loop.LEAST_UNHURRIED);
+          assertThat(ahead).hasValueLessThanOrEqualTo(DecisionLoop.LEAST_UNHURRIED);
         });
   }
 
   private interface Steps {
-    void take(Loop loop, AgentLines lines) throws Exception;
+    void take(DecisionLoop loop, AgentLines lines) throws Exception;
   }
 
   private void withAgent(Path folder, Steps steps) throws Exception {
-    var loop = new Loop(() -> 0, _ -> {}, connected::completeExceptionally);
+    var loop = new DecisionLoop(() -> 0, _ -> {}, connected::completeExceptionally);
     var lines =
         new AgentLines(
             loop,
@@ -182,7 +182,7 @@ class AgentLinesTest implements AgentLines.Listener, Connection.Listener<ToAgent
                 null,
                 new Address("127.0.0.1", port.port()),
                 Connection.handler(ToAgent.parser(), this),
-                Need.IDLE)) {
+                DialPriority.IDLE)) {
       port.start(
           Credentials.load(folder, SCHEDULER),
           _ -> true,

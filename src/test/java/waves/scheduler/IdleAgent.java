@@ -21,8 +21,8 @@ import waves.control.proto.Sampled;
 import waves.control.proto.ToAgent;
 import waves.control.proto.ToScheduler;
 import waves.net.Connection;
+import waves.net.DialPriority;
 import waves.net.Identity;
-import waves.net.Need;
 import waves.net.PackedDefinitions;
 import waves.net.Redialer;
 import waves.planner.model.Writes;
@@ -60,7 +60,7 @@ public final class IdleAgent implements Connection.Listener<ToAgent, ToScheduler
     var handler = Connection.handler(ToAgent.parser(), this);
     dialers =
         cluster.file.schedulers().stream()
-            .map(to -> Redialer.start(context, null, to.agent(), handler, Need.IDLE))
+            .map(to -> Redialer.start(context, null, to.agent(), handler, DialPriority.IDLE))
             .toList();
     Thread.startVirtualThread(this::join);
   }

@@ -5,9 +5,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import waves.planner.api.AttemptView;
 import waves.planner.api.Directives;
 import waves.planner.api.Dispatcher;
-import waves.planner.api.Move;
 import waves.planner.api.Outlook;
 import waves.planner.api.Waits;
 import waves.planner.links.LinkRates;
@@ -32,7 +32,7 @@ public record StillDispatcher(double remainingS, Map<String, String> blocked)
 
   @Override
   public Directives steer(
-      Collection<? extends Move> moves, LinkRates usable, boolean mayAdmit, double nowS) {
+      Collection<? extends AttemptView> moves, LinkRates usable, boolean mayAdmit, double nowS) {
     return new Directives();
   }
 

@@ -19,9 +19,9 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
-import waves.audit.Verdict;
+import waves.audit.PromiseVerdict;
 import waves.audit.evidence.Event;
-import waves.control.ledger.Snapshots;
+import waves.control.ledger.LedgerSnapshots;
 import waves.control.proto.AttemptReport;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
@@ -48,7 +48,8 @@ import waves.world.World;
 class BrokenVariantsTest {
   private static void caught(String promise, Parts broken, Function<Parts, Drill> script) {
     script.apply(Policies.waves(Order.GRAPH)).finish();
-    assertThat(script.apply(broken).judge().promises()).containsEntry(promise, Verdict.BROKEN);
+    assertThat(script.apply(broken).judge().promises())
+        .containsEntry(promise, PromiseVerdict.BROKEN);
   }
 
   @Test
@@ -65,7 +66,7 @@ class BrokenVariantsTest {
           var drill = new Drill(Drill.hall(1), parts);
           // Neither host hears a decision until the destination has the full state, and from then
           // on the source hears nothing.
-          Set<Node> hosts =
+          Set<SimulatedProcess> hosts =
               drill.simulation.halls.hosts.values().stream()
                   .map(host -> host.node)
                   .collect(Collectors.toSet());
@@ -107,7 +108,7 @@ class BrokenVariantsTest {
         parts -> {
           var drill = new Drill(Drill.hall(12), parts).evacuate().untilSeen(Event.Sending.class);
           drill.pass(0.2);
-          Set<Node> senders =
+          Set<SimulatedProcess> senders =
               drill.events(Event.Sending.class).stream()
                   .map(sending -> drill.simulation.halls.host(sending.host()).node)
                   .limit(1)
@@ -219,7 +220,7 @@ class BrokenVariantsTest {
   void aSnapshotThatLosesTrackOfAMovingVmBreaksAnInvariant() {
     var drill = new Drill(Drill.hall(1)).evacuate().untilSeen(Event.Sending.class);
     SchedulerCore core = requireNonNull(drill.simulation.log.replicas.getFirst().core());
-    Snapshot sound = Snapshots.take(drill.ledger());
+    Snapshot sound = LedgerSnapshots.take(drill.ledger());
     core.restore(sound);
     Snapshot.Builder lacking = sound.toBuilder();
     lacking.getDeclaredBuilder().clearVms();
@@ -232,7 +233,7 @@ class BrokenVariantsTest {
   }
 
   /** Has the leader take such entries for committed at once, though the log never gets them. */
-  private static Tap skippingTheLog(Replica replica, Predicate<Entry> which) {
+  private static Tap skippingTheLog(SimulatedScheduler replica, Predicate<Entry> which) {
     return (method, args, passOn) -> {
       if (method.equals("submit") && args.get(1) instanceof Entry entry && which.test(entry)) {
         long term = (Long) args.getFirst();

@@ -24,6 +24,7 @@ import waves.scheduler.api.VmStatus;
 import waves.site.Host;
 import waves.site.Power;
 import waves.site.Site;
+import waves.site.Store;
 import waves.site.Vm;
 import waves.world.Fault;
 import waves.world.World;
@@ -175,6 +176,109 @@ class ColdMovesTest {
     assertThat(safeRacks(drill.pass(30))).contains("r0");
     assertThat(host(drill, status(drill).host()).hypervisor.shutOff()).containsExactly("vm0");
     assertThat(drill.ledger().agent("a0").getForgottenList()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDestinationThatWasDeclaredOffKeepsTheOnlyDefinition(boolean hadLiftedItsBar) {
+    var drill = new Drill(Drill.hall(1, ColdMovesTest::firstOff));
+    List<Runnable> cures = new ArrayList<>();
+    drill.at(
+        Fault.Step.RESUME,
+        attempt -> {
+          if (hadLiftedItsBar) {
+            drill.fault(Fault.Action.CUT_OUT, attempt.getDestination(), 6);
+          } else {
+            cures.add(drill.simulation.injector.cutPower(attempt.getDestination()));
+          }
+        });
+    drill.evacuate().untilSeen(Event.Stopped.class).pass(3);
+    String destination = drill.events(Event.Receiving.class).getFirst().host();
+    if (hadLiftedItsBar) {
+      cures.add(drill.simulation.injector.cutPower(destination));
+    }
+    drill.pass(30).ask(Command.newBuilder().setResolveHostOff(destination));
+    host(drill, "a0").hypervisor.delete("vm0");
+    assertThat(status(drill.pass(10)).reason()).contains("only definition is on " + destination);
+
+    cures.getFirst().run();
+
+    assertThat(status(drill.pass(30)).state()).isEqualTo(VmStatus.State.MOVED);
+    assertThat(host(drill, destination).hypervisor.shutOff()).containsExactly("vm0");
+    assertThat(Ordeal.leftovers(drill.simulation)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"left", "gone", "undefined"})
+  void itsStoreStaysInUseWhenItsHostIsDeclaredOffUntilItIsLeftOrGivenUp(String end) {
+    World world = Drill.hall(1, vm -> firstOff(vm).withStore("nfs"));
+    Site site = world.site().withStores(List.of(new Store("nfs", "a", List.of("r1"), 0, "")));
+    var drill = new Drill(world.withSite(site));
+    drill.survey(site);
+    Runnable powerOn = drill.simulation.injector.cutPower("a0");
+    drill.pass(30).ask(Command.newBuilder().setResolveHostOff("a0"));
+
+    assertThat(drill.evacuate().pass(300).lookAtRacks().racks().get(1).reasons())
+        .containsExactly("store nfs serves the disks of vm0");
+    assertThat(status(drill).reason()).contains("waves leave vm0");
+
+    switch (end) {
+      case "left" -> drill.ask(Command.newBuilder().setLeave(Leave.newBuilder().addVms("vm0")));
+      case "gone" -> drill.ask(Command.newBuilder().setResolveGone("vm0"));
+      default -> {
+        host(drill, "a0").hypervisor.delete("vm0");
+        powerOn.run();
+        assertThat(status(drill.pass(30)).reason()).contains("a0 has not listed it since");
+      }
+    }
+    assertThat(safeRacks(drill.pass(5))).contains("r1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void filesThatDropThatHostDoNotGiveItsDisksUp(boolean left) {
+    World world = Drill.hall(1, vm -> firstOff(vm).withStore("nfs"));
+    Site site = world.site().withStores(List.of(new Store("nfs", "a", List.of("r1"), 0, "")));
+    var drill = new Drill(world.withSite(site));
+    drill.survey(site);
+    drill.simulation.injector.cutPower("a0");
+    drill.pass(30).ask(Command.newBuilder().setResolveHostOff("a0"));
+    Site fewer = site.withVms(List.of()).withHosts(site.hosts().stream().skip(1).toList());
+    drill.ask(Command.newBuilder().setSurvey(Inventories.encode(fewer)));
+    drill.simulation.begin(Command.newBuilder().setEvacuate(Evacuate.getDefaultInstance()));
+
+    assertThat(drill.pass(30).lookAtRacks().racks())
+        .singleElement()
+        .satisfies(rack ->
+            assertThat(rack.reasons()).containsExactly("store nfs serves the disks of vm0"));
+    assertThat(drill.lookAtRacks().report()).isNotNull();
+    assertThat(status(drill).reason()).contains("waves leave vm0");
+
+    drill.ask(
+        left
+            ? Command.newBuilder().setLeave(Leave.newBuilder().addVms("vm0"))
+            : Command.newBuilder().setResolveGone("vm0"));
+    assertThat(safeRacks(drill.pass(5))).contains("r1");
+  }
+
+  @Test
+  void filesThatRestoreThatHostDoNotOutrankItsWordOnWhereTheVmIs() {
+    World world = Drill.hall(1, ColdMovesTest::firstOff);
+    Site site = world.site();
+    var drill = new Drill(world).evacuate().pass(30);
+    String holder = status(drill).host();
+    Runnable powerOn = drill.simulation.injector.cutPower(holder);
+    drill.pass(30).ask(Command.newBuilder().setResolveHostOff(holder));
+    List<Host> others = site.hosts().stream().filter(one -> !one.name().equals(holder)).toList();
+    Site fewer = site.withVms(List.of()).withHosts(others);
+    Site wrong = site.withVms(List.of(site.vms().getFirst().on(others.getLast().name())));
+
+    drill.ask(Command.newBuilder().setSurvey(Inventories.encode(fewer)));
+    drill.ask(Command.newBuilder().setSurvey(Inventories.encode(wrong)));
+
+    assertThat(status(drill.pass(30)).host()).isEqualTo(holder);
+    powerOn.run();
+    assertThat(drill.pass(30).ledger().fleet().residents(holder)).containsExactly("vm0");
   }
 
   @Test

@@ -11,8 +11,8 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.audit.PromiseVerdict;
 import waves.audit.Summary;
-import waves.audit.Verdict;
 import waves.audit.evidence.Event;
 import waves.control.host.HostEffects;
 import waves.control.ledger.inventory.Inventories;
@@ -127,7 +127,7 @@ class CompressionTest {
             hall(3, TEXT, vm -> vm.name().equals("vm1") ? forbidding(vm) : vm),
             world.withSite(withoutCompression(world.site())))) {
       assertThat(new Drill(each, disobedient).evacuate().judge().promises())
-          .containsEntry("tenants", Verdict.BROKEN);
+          .containsEntry("tenants", PromiseVerdict.BROKEN);
     }
   }
 

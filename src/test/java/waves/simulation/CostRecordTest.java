@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.audit.GuestHistory;
-import waves.audit.Night;
+import waves.audit.RunEvidence;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.control.Timing;
@@ -264,6 +264,22 @@ class CostRecordTest {
     assertThat(logged.getPauseS()).as("the logged pause").isLessThan(trueS + 0.1);
   }
 
+  /** The leap ends the switchover, and the first report that the leader answers is held up. */
+  @Test
+  void aLateReportLeavesNoPartOfALeapInThePause() {
+    var drill = new Drill(Drill.hall(1));
+    drill.evacuate().untilSeen(Event.Stopped.class).fault(Action.CUT_OUT, "a0", 0.45);
+    leap(drill, "a0", 7);
+
+    Journey logged = drill.pass(0.9).ledger().fleet().get("vm0").journey();
+
+    double trueS =
+        drill.events(Event.Running.class).getLast().atS()
+            - drill.events(Event.Stopped.class).getFirst().atS();
+    assertThat(logged.getPauseS()).as("the logged pause").isLessThan(trueS + 0.01);
+    assertThat(logged.getPauseUnknown()).as("it is flagged as a lower bound").isTrue();
+  }
+
   /** The destination is far enough not to have heard yet. */
   private static Drill justCommitted() {
     var drill = new Drill(Drill.hall(1), Policies.waves(Order.GRAPH), 0.04);
@@ -295,7 +311,7 @@ class CostRecordTest {
   private static Journey check(Drill drill) {
     List<Event> evidence = drill.simulation.finish((_, _) -> {});
     GuestHistory guest =
-        new Night(drill.simulation.scene.world, List.of(evidence)).guests().iterator().next();
+        new RunEvidence(drill.simulation.scene.world, List.of(evidence)).guests().iterator().next();
     double pauseS =
         guest.pauses().stream().mapToDouble(GuestHistory.Pause::lengthS).max().orElse(0);
     Journey logged = drill.ledger().fleet().get("vm0").journey();

@@ -61,7 +61,7 @@ class DoubtTest {
 
   @Test
   void aGuestThatIsLostAfterItsResumeStaysWithItsNewestNvram() {
-    Hypervisor source = drill.simulation.halls.host("a0").hypervisor;
+    SimulatedHypervisor source = drill.simulation.halls.host("a0").hypervisor;
     source.hasLocalState = true;
     source.changed();
     drill.fault(Fault.Action.KILL, "a0", 1).pass(10);
@@ -276,7 +276,8 @@ class DoubtTest {
           }
         });
     drill.evacuate().untilSeen(Event.Stopped.class).pass(10);
-    Hypervisor destination = hypervisor(drill.events(Event.Receiving.class).getLast().host());
+    SimulatedHypervisor destination =
+        hypervisor(drill.events(Event.Receiving.class).getLast().host());
     assertThat(destination.condition(VM)).as("the last copy").isEqualTo(GuestState.PAUSED);
     assertThat(vm().reason()).contains(Defects.Kind.NO_RESUME.words, "may be the last");
 
@@ -426,7 +427,7 @@ class DoubtTest {
             Spoilt.agents(_ ->
                 (method, _, passOn) -> {
                   if (method.equals("stop")) {
-                    Set<Node> source = Set.of(drill.simulation.halls.host("a0").node);
+                    Set<SimulatedProcess> source = Set.of(drill.simulation.halls.host("a0").node);
                     drill.simulation.halls.network.partitions.add(
                         new Network.Partition(source, drill.schedulers()));
                   }
@@ -489,7 +490,7 @@ class DoubtTest {
     hypervisor(host).boot(site.vms().getFirst());
   }
 
-  private Hypervisor hypervisor(String host) {
+  private SimulatedHypervisor hypervisor(String host) {
     return drill.simulation.halls.host(host).hypervisor;
   }
 

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import waves.control.ledger.Ledger;
-import waves.control.ledger.Snapshots;
+import waves.control.ledger.LedgerSnapshots;
 import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
@@ -85,7 +85,7 @@ class DrainAnswersTest {
   void countersAreLoggedForADrainThoughNotAsPartOfANight() {
     Drill drill = surveyed(20);
     drill.ask(drain(toHallB("all", 0, 20)));
-    Ledger restored = Snapshots.restore(Snapshots.take(drill.pass(12).ledger()));
+    Ledger restored = LedgerSnapshots.restore(LedgerSnapshots.take(drill.pass(12).ledger()));
     assertThat(restored.history().latestUsage().getLinks(0).hasCounted()).isTrue();
     assertThat(restored.history().usage()).isEmpty();
   }

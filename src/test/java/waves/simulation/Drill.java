@@ -19,7 +19,7 @@ import java.util.function.ObjDoubleConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import waves.audit.Audit;
-import waves.audit.Night;
+import waves.audit.RunEvidence;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.control.leader.LeaderView;
@@ -288,20 +288,20 @@ final class Drill {
       Function<LeaderView, T> read,
       Function<SchedulerCore, ObjDoubleConsumer<Consumer<Optional<LeaderView>>>> kind) {
     // A status read waits for a leader, but is answered only once there is an inventory.
-    if (!(simulation.log.leader() instanceof Replica known)
+    if (!(simulation.log.leader() instanceof SimulatedScheduler known)
         || !(known.core() instanceof SchedulerCore core)
         || core.ledger().hasInventory()) {
       status();
     }
     List<T> answers = new ArrayList<>();
-    Replica leader = requireNonNull(simulation.log.leader());
+    SimulatedScheduler leader = requireNonNull(simulation.log.leader());
     kind.apply(requireNonNull(leader.core()))
         .accept(view -> answers.add(read.apply(view.orElseThrow())), leader.node.nowS());
     until(() -> !answers.isEmpty());
     return answers.getFirst();
   }
 
-  Set<Node> schedulers() {
+  Set<SimulatedProcess> schedulers() {
     return simulation.log.replicas.stream().map(replica -> replica.node).collect(toSet());
   }
 
@@ -323,7 +323,7 @@ final class Drill {
 
   Summary judge() {
     List<Event> evidence = simulation.finish((_, _) -> {});
-    return Audit.judge(new Night(simulation.scene.world, List.of(evidence)));
+    return Audit.judge(new RunEvidence(simulation.scene.world, List.of(evidence)));
   }
 
   /** Runs to the end, where every promise must have held and nothing may be left over. */

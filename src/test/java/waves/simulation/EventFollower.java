@@ -187,7 +187,7 @@ final class EventFollower {
 
   private StatusSnapshot status() {
     List<StatusSnapshot> answers = new ArrayList<>();
-    Replica leader = requireNonNull(simulation.log.leader());
+    SimulatedScheduler leader = requireNonNull(simulation.log.leader());
     requireNonNull(leader.core())
         .read(
             view -> answers.add(simulation.operator.reader(leader, view.orElseThrow()).snapshot()),

@@ -25,7 +25,7 @@ class EventFollowerTest {
   }
 
   private static List<String> errors(boolean lost) {
-    Function<Replica, Tap> losing =
+    Function<SimulatedScheduler, Tap> losing =
         replica ->
             (_, args, passOn) -> {
               if (lost

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.host.HostEffects;
 import waves.control.ledger.Ledger;
-import waves.control.ledger.Snapshots;
+import waves.control.ledger.LedgerSnapshots;
 import waves.control.proto.ToScheduler;
 import waves.planner.api.ClusterView;
 import waves.planner.api.Dispatcher;
@@ -95,7 +95,8 @@ class HeadersTest {
               }
             });
     Ledger ledger = drill.evacuate().pass(2).ledger();
-    assertThat(Snapshots.restore(Snapshots.take(ledger)).assumesMtu()).isEqualTo(realAgents);
+    assertThat(LedgerSnapshots.restore(LedgerSnapshots.take(ledger)).assumesMtu())
+        .isEqualTo(realAgents);
     return made.getLast().outlook(0).remainingS();
   }
 

@@ -17,6 +17,7 @@ import waves.scheduler.api.Trouble.Kind;
 import waves.scheduler.api.Verdict;
 import waves.scheduler.view.StatusReader;
 import waves.site.Vm;
+import waves.site.VmDisks;
 import waves.world.Fault;
 
 /** The headline says what is happening now, worst first, and each trouble is an event too. */
@@ -146,6 +147,48 @@ class HeadlineTest {
 
     assertThat(verdict(drill.pass(120)).headline()).isEqualTo("Done");
     assertThat(told(drill)).containsExactly("TROUBLE STALLED", "TROUBLE_OVER STALLED");
+  }
+
+  @Test
+  void aMissingForecastIsNeitherStalledNorGreenUntilItHasLasted() {
+    Drill drill = new Drill(Drill.hall(3)).pass(5);
+    starve(drill, 1).evacuate();
+    Status status = starve(drill, 10).look(StatusReader::snapshot).status();
+    for (int s = 0; s < 80 && status.finishEpochMs() != null; s++) {
+      status = starve(drill, 1).look(StatusReader::snapshot).status();
+    }
+
+    assertThat(status.finishEpochMs()).isNull();
+    assertThat(told(drill)).isEmpty();
+    assertThat(status.verdict().headline()).isNotEqualTo("Stalled");
+    assertThat(status.verdict().tone()).isNotEqualTo(Tone.GOOD);
+  }
+
+  @Test
+  void anEvacuationWhoseSeedsGetNowhereIsStalledUntilTheyMoveAgain() {
+    Drill drill = seeding(20);
+    var source = new Fault.Target(Fault.Kind.AGENT, "a0");
+    drill.simulation.injector.inject(new Fault(0, Fault.Action.SLOW, source, 110, null, 1e-6));
+    Status status = drill.pass(100).look(StatusReader::snapshot).status();
+    assertThat(status.finishEpochMs()).isNull();
+    assertThat(told(drill)).contains("TROUBLE STALLED");
+    assertThat(status.verdict().tone()).isEqualTo(Tone.WARNING);
+
+    assertThat(verdict(drill.pass(200)).headline()).isEqualTo("Done");
+  }
+
+  @Test
+  void anEvacuationWhoseSeedTakesLongIsNotStalled() {
+    Drill drill = seeding(400).pass(200);
+
+    assertThat(drill.look(StatusReader::snapshot).status().finishEpochMs()).isNotNull();
+    assertThat(told(drill)).isEmpty();
+  }
+
+  /** An evacuation of one VM, whose disk has begun to be copied. */
+  private static Drill seeding(long diskGib) {
+    var disks = new VmDisks("", diskGib << 30, null);
+    return new Drill(Drill.hall(1, vm -> vm.withDisks(disks))).evacuate().pass(5);
   }
 
   /** Lets every agent run for 5 ms in each 100. */

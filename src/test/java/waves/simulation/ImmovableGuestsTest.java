@@ -343,7 +343,7 @@ class ImmovableGuestsTest {
                 .toList()));
   }
 
-  private static Hypervisor hypervisor(Drill drill, String host) {
+  private static SimulatedHypervisor hypervisor(Drill drill, String host) {
     return requireNonNull(drill.simulation.halls.hosts.get(host)).hypervisor;
   }
 

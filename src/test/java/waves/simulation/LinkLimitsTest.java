@@ -223,7 +223,7 @@ class LinkLimitsTest {
     Drill drill = new Drill(ofLargeGuests(30)).evacuate();
     drill.until(() -> drill.ledger().fleet().vmsLeft() < 30).pass(1);
     String first = drill.events(Event.Stopped.class).getFirst().vm();
-    Links links = drill.simulation.halls.links;
+    SimulatedLinks links = drill.simulation.halls.links;
     links.loadWayIn(tenantGbps * Units.GBPS);
     drill
         .pass(3)
@@ -317,7 +317,7 @@ class LinkLimitsTest {
         Command.newBuilder()
             .setEvacuate(Evacuate.newBuilder().setInventory(Inventories.encode(stated))));
 
-    Wire first = drill.pass(10).simulation.halls.links.wire("link", false);
+    SimulatedWire first = drill.pass(10).simulation.halls.links.wire("link", false);
     double beforeBytes = first.carriedBytes();
     drill.pass(5);
     assertThat((first.carriedBytes() - beforeBytes) / 5 / Units.GBPS)

@@ -18,7 +18,7 @@ import java.util.function.DoublePredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import waves.audit.GuestHistory;
-import waves.audit.Night;
+import waves.audit.RunEvidence;
 import waves.control.ledger.Archive;
 import waves.control.ledger.Journeys;
 import waves.control.ledger.Ledger;
@@ -87,7 +87,7 @@ final class LoggedCosts {
   }
 
   /** Those of each evacuation's report, and of each drain's. */
-  List<Figure> of(Ledger ledger, Night run) {
+  List<Figure> of(Ledger ledger, RunEvidence run) {
     List<Figure> figures = new ArrayList<>();
     for (Ledger night :
         Iterables.concat(

@@ -7,7 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import waves.audit.Night;
+import waves.audit.RunEvidence;
 import waves.audit.evidence.Event;
 import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.AskDrain;
@@ -90,6 +90,6 @@ class LoggedCostsTest {
                         stop.run(),
                         stop.state())
                     : event);
-    return costs.of(drill.ledger(), new Night(world, List.of(seen)));
+    return costs.of(drill.ledger(), new RunEvidence(world, List.of(seen)));
   }
 }

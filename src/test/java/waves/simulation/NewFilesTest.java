@@ -115,12 +115,12 @@ class NewFilesTest {
   @Test
   void aVmThatNoHypervisorListedKeepsItsRowWhenFilesDropIt() {
     Site site = withVm0(vm -> vm.withLimits(0.1, 0));
-    Hypervisor a0 = drill.simulation.halls.host("a0").hypervisor;
+    SimulatedHypervisor a0 = drill.simulation.halls.host("a0").hypervisor;
     a0.delete("vm0");
     drill.pass(1).survey(site);
     drill.survey(site.withVms(site.vms().subList(1, 2)));
     assertThat(drill.ledger().fleet().find("vm0")).isNull();
-    drill.simulation.log.replicas.forEach(Replica::takeSnapshot);
+    drill.simulation.log.replicas.forEach(SimulatedScheduler::takeSnapshot);
     drill.fault(Fault.Action.KILL, Fault.Kind.ALL_SCHEDULERS, 1).pass(5);
     a0.boot(site.vms().getFirst());
 

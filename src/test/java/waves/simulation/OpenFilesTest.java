@@ -34,6 +34,7 @@ class OpenFilesTest {
           new Store("apart", "a", List.of("r9"), 0, "", List.of("r9"), List.of()));
 
   private List<OpenFile> files = List.of();
+  private List<String> servers = List.of();
   private boolean oldAgents;
 
   @Test
@@ -74,6 +75,20 @@ class OpenFilesTest {
       assertThat(
               surveyed(withDiskOnOld()).look(StatusReader::measurements).get().servedAfterwards())
           .hasSize(hasNvram ? 1 : 0);
+    }
+  }
+
+  @Test
+  void aSurveyDoesNotWarnOfAMovingDiskWhoseStoreHasSeveralServers() {
+    servers = List.of("10.1.0.1", "10.1.0.2");
+    for (boolean usesAnother : List.of(false, true)) {
+      files =
+          List.of(
+              file(1, "old", Trace.TRACED), file(2, "", usesAnother ? Trace.TRACED : Trace.LOCAL));
+
+      List<String> warnings =
+          surveyed(withDiskOnOld()).look(StatusReader::measurements).get().servedAfterwards();
+      assertThat(warnings.contains("store old serves the disks of vm0")).isEqualTo(usesAnother);
     }
   }
 
@@ -205,7 +220,8 @@ class OpenFilesTest {
           }
           listing.getGuestsBuilderList().stream()
               .filter(guest -> guest.getVm().equals("vm0") && !files.isEmpty())
-              .forEach(guest -> guest.getStorageBuilder().addAllFiles(files));
+              .forEach(
+                  guest -> guest.addAllDiskServers(servers).getStorageBuilder().addAllFiles(files));
         }));
   }
 }

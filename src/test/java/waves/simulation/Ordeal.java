@@ -15,7 +15,7 @@ import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import waves.audit.Audit;
-import waves.audit.Night;
+import waves.audit.RunEvidence;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.control.guests.PausedGuests;
@@ -283,7 +283,7 @@ final class Ordeal {
     });
     seeRetriesOut();
     List<Event> evidence = meddler.hearsay.sift(simulation.close());
-    var night = new Night(world, List.of(evidence));
+    var night = new RunEvidence(world, List.of(evidence));
     Ledger ledger = simulation.ledger();
     List<LoggedCosts.Figure> figures = ledger == null ? List.of() : costs.of(ledger, night);
     List<String> leftovers = leftovers(simulation);

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import waves.KnownBug;
-import waves.control.ledger.EventRecords;
+import waves.control.ledger.EventEntries;
 import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Cancel;
@@ -26,8 +26,8 @@ import waves.control.proto.SteerDrain;
 import waves.report.Browser;
 import waves.report.Report;
 import waves.report.ReportFiles;
-import waves.scheduler.view.NightReport;
-import waves.scheduler.view.PastNights;
+import waves.scheduler.view.EvacuationReport;
+import waves.scheduler.view.PastEvacuations;
 import waves.scheduler.view.StatusSnapshot;
 import waves.site.Evacuation;
 import waves.site.Host;
@@ -94,7 +94,7 @@ final class PageOfDrainsIT {
   /** The live page and a saved report are made in two ways, and must agree. */
   private void open(Drill drill) throws IOException {
     StatusSnapshot read = drill.lookAtRacks();
-    assertThat(NightReport.of(read.night()).vms()).isEqualTo(read.report().vms());
+    assertThat(EvacuationReport.of(read.night()).vms()).isEqualTo(read.report().vms());
     open(read.report());
   }
 
@@ -288,7 +288,7 @@ final class PageOfDrainsIT {
   void theStreamTellsOfAPreparation() {
     Drill drill = surveyed(Drill.hall(1));
     drill.ask(Command.newBuilder().setSetPreparing(true));
-    assertThat(EventRecords.sum(drill.ledger(), 0).events())
+    assertThat(EventEntries.sum(drill.ledger(), 0).events())
         .extracting(EventRecord::getKind)
         .contains(EventRecord.Kind.PREPARATION);
     drill.ask(Command.newBuilder().setSetPreparing(false));
@@ -314,8 +314,8 @@ final class PageOfDrainsIT {
     drill.pass(10).ask(Command.newBuilder().setEvacuate(Evacuate.newBuilder().setBack(true)));
 
     open(
-        NightReport.of(
-            PastNights.snapshot("", drill.ledger().archive().records().getFirst()).night()));
+        EvacuationReport.of(
+            PastEvacuations.snapshot("", drill.ledger().archive().records().getFirst()).night()));
 
     String empty = browser.texts(".tile").getFirst();
     assertThat(browser.texts("#vms tbody tr:first-child td"))

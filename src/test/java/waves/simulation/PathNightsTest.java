@@ -133,7 +133,7 @@ class PathNightsTest {
 
   private static Outlook outlook(Drill drill) {
     List<Outlook> read = new ArrayList<>();
-    Replica leader = Objects.requireNonNull(drill.simulation.log.leader());
+    SimulatedScheduler leader = Objects.requireNonNull(drill.simulation.log.leader());
     Objects.requireNonNull(leader.core())
         .read(
             view ->

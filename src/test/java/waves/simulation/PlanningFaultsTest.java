@@ -12,9 +12,9 @@ import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.control.SchedulerEffects;
 import waves.control.host.HostEffects;
+import waves.planner.api.AttemptView;
 import waves.planner.api.ClusterView;
 import waves.planner.api.Dispatcher;
-import waves.planner.api.Move;
 import waves.world.Fault.Step;
 
 /** Stopped guests are decided whatever planning does, and the night goes on once it works again. */
@@ -96,8 +96,8 @@ class PlanningFaultsTest implements Parts {
   private void steered(Iterable<?> moves) {
     steeredMs += steerTakesMs;
     for (Object move : moves) {
-      Move.Stage stage = ((Move) move).stage();
-      if (stage == Move.Stage.SWITCHING || stage == Move.Stage.READY) {
+      AttemptView.Stage stage = ((AttemptView) move).stage();
+      if (stage == AttemptView.Stage.SWITCHING || stage == AttemptView.Stage.READY) {
         steeredInPauseAtS.add(drill.simulation.scene.nowS());
       }
     }

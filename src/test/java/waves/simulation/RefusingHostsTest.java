@@ -127,14 +127,14 @@ class RefusingHostsTest {
   }
 
   private static void found(Drill drill, Exclusives exclusives) {
-    Replica leader = requireNonNull(drill.simulation.log.leader());
+    SimulatedScheduler leader = requireNonNull(drill.simulation.log.leader());
     requireNonNull(leader.core())
         .read(view -> view.orElseThrow().foundExclusives(exclusives), leader.node.nowS());
     drill.pass(1);
   }
 
   private static void found(Drill drill, Misfit misfit) {
-    Replica leader = requireNonNull(drill.simulation.log.leader());
+    SimulatedScheduler leader = requireNonNull(drill.simulation.log.leader());
     requireNonNull(leader.core())
         .read(
             view ->

@@ -67,7 +67,7 @@ class RestoreTest {
     return made[0];
   }
 
-  private Hypervisor hypervisor(String host) {
+  private SimulatedHypervisor hypervisor(String host) {
     return drill.simulation.halls.host(host).hypervisor;
   }
 
@@ -158,6 +158,32 @@ class RestoreTest {
     drill.pass(60);
     assertThat(hypervisor(row().host()).shutOff()).containsExactly(VM);
     assertThat(stateOn(destination)).isEqualTo(GuestState.ABSENT);
+    assertThat(row().state()).isEqualTo(VmStatus.State.MOVED);
+  }
+
+  @Test
+  void norOfAGuestInDoubtWhoseDiskCopiesWouldThenBlockItForGood() {
+    World world = Drill.hall(1, vm -> vm.withDisks(new VmDisks("", 1L << 30, 0.0)));
+    drill = restorable(world);
+    backUpInMidCopy();
+    Runnable sourceOn = drill.simulation.injector.cutPower(SOURCE);
+    drill.simulation.injector.cutPower(destination);
+    restore();
+    drill.pass(10).ask(Command.newBuilder().setResolveHostOff(SOURCE));
+    drill.ask(Command.newBuilder().setResolveHostOff(destination));
+    Site site = world.site();
+    Site fewer =
+        site.withHosts(
+            site.hosts().stream().filter(host -> !host.name().equals(destination)).toList());
+    Command.Builder drop = Command.newBuilder().setSurvey(Inventories.encode(fewer));
+
+    assertThat(drill.pass(5).ask(drop).getMessage()).contains("waves resolve " + VM);
+    assertThat(resolve().getResult()).isEqualTo(Reply.Result.ACCEPTED);
+    assertThat(drill.pass(1).ask(drop).getResult()).isEqualTo(Reply.Result.ACCEPTED);
+    sourceOn.run();
+    hypervisor(SOURCE).boot(site.vms().getFirst());
+
+    drill.pass(60);
     assertThat(row().state()).isEqualTo(VmStatus.State.MOVED);
   }
 

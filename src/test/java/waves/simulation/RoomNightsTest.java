@@ -19,8 +19,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
+import waves.audit.PromiseVerdict;
 import waves.audit.Summary;
-import waves.audit.Verdict;
 import waves.audit.evidence.Event;
 import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.Command;
@@ -105,8 +105,8 @@ class RoomNightsTest {
   void aDestinationThatNoStreamReachesHoldsUpOnlyItsOwnVms(double refreshS) {
     Drill drill = new Drill(world(24, steady(30), refreshS)).pass(25);
     var halls = drill.simulation.halls;
-    Set<Node> sources = new HashSet<>();
-    Set<Node> walled = new HashSet<>();
+    Set<SimulatedProcess> sources = new HashSet<>();
+    Set<SimulatedProcess> walled = new HashSet<>();
     for (int i = 0; i < 24; i++) {
       sources.add(halls.host("a" + i).node);
       if (i % 4 == 0) {
@@ -222,7 +222,7 @@ class RoomNightsTest {
         new Drill(world(12, peaks(1, 40), 0), Spoilt.dispatchers(() -> forgetful))
             .evacuate()
             .judge();
-    assertThat(night.promises()).containsEntry("tenants", Verdict.BROKEN);
+    assertThat(night.promises()).containsEntry("tenants", PromiseVerdict.BROKEN);
     assertThat(night.crowdedGb()).isGreaterThan(15);
   }
 
@@ -263,7 +263,7 @@ class RoomNightsTest {
       assertThat(status(drill).links().getFirst().roomBytesPerS())
           .isCloseTo((gbps - tenantGbps) / 2 * GBPS, within(0.01 * GBPS));
     }
-    assertThat(drill.judge().promises()).containsEntry("tenants", Verdict.HELD);
+    assertThat(drill.judge().promises()).containsEntry("tenants", PromiseVerdict.HELD);
   }
 
   @Test

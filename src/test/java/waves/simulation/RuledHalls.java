@@ -9,9 +9,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 import waves.audit.Audit;
-import waves.audit.Night;
+import waves.audit.PromiseVerdict;
+import waves.audit.RunEvidence;
 import waves.audit.Summary;
-import waves.audit.Verdict;
 import waves.planner.assessment.Assessment;
 import waves.planner.cost.Backlog;
 import waves.site.Site;
@@ -79,7 +79,7 @@ final class RuledHalls {
     List<Vm> told = site.vms().stream().map(vm -> vm.withRules(variant.told(vm.rules()))).toList();
     var setup = new Setup(seed, 3, 1, 1, Policies.waves(Order.GRAPH));
     var simulation = new Simulation(world.withSite(site.withVms(told)), setup, Writer.nullWriter());
-    return Audit.judge(new Night(world, List.of(simulation.run((_, _) -> {}))));
+    return Audit.judge(new RunEvidence(world, List.of(simulation.run((_, _) -> {}))));
   }
 
   private void tally(long seed, Variant variant) {
@@ -92,7 +92,9 @@ final class RuledHalls {
     summary
         .promises()
         .forEach((promise, verdict) ->
-            count("halls where " + promise + " did not hold", verdict == Verdict.HELD ? 0 : 1));
+            count(
+                "halls where " + promise + " did not hold",
+                verdict == PromiseVerdict.HELD ? 0 : 1));
     count("VMs moved", summary.moved());
     for (Vm vm : world.site().moving()) {
       count("VMs with needs", vm.rules().needs().isEmpty() ? 0 : 1);

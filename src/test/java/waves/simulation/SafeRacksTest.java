@@ -32,7 +32,7 @@ import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.RackStatus;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.VmStatus;
-import waves.scheduler.view.PastNights;
+import waves.scheduler.view.PastEvacuations;
 import waves.scheduler.view.StatusReader;
 import waves.scheduler.view.StatusSnapshot;
 import waves.site.Evacuation;
@@ -48,9 +48,10 @@ class SafeRacksTest {
   @Test
   void aNewLeaderSaysThatAHostDoesNotAnswerOnlyOnceItIsOverdue() {
     Drill drill = emptied();
-    Replica first = drill.simulation.log.leader();
+    SimulatedScheduler first = drill.simulation.log.leader();
     drill.fault(Fault.Action.KILL, "a0", 60).fault(Fault.Action.KILL, Fault.Kind.LEADER, 60);
-    drill.until(() -> drill.simulation.log.leader() instanceof Replica next && !next.equals(first));
+    drill.until(() ->
+        drill.simulation.log.leader() instanceof SimulatedScheduler next && !next.equals(first));
     HostStatus early = rack(drill.pass(0.5), "r0").hosts().getFirst();
     assertThat(early.state()).isEqualTo(UNKNOWN);
     assertThat(early.awaited()).isTrue();
@@ -166,7 +167,8 @@ class SafeRacksTest {
     Site swapped =
         new Site(site.links(), site.limits(), back, site.hosts(), site.vms(), site.traffic());
     evacuate(drill, swapped);
-    StatusSnapshot past = PastNights.snapshot("", drill.ledger().archive().records().getFirst());
+    StatusSnapshot past =
+        PastEvacuations.snapshot("", drill.ledger().archive().records().getFirst());
     assertThat(past.status().racks().safe()).isEmpty();
     assertThat(past.report().racks()).hasSize(3).allMatch(rack -> rack.state() == RackState.EMPTY);
     List<RackStatus> racks = drill.look(StatusReader::snapshot).racks();
@@ -236,10 +238,10 @@ class SafeRacksTest {
   })
   void aGuestThatTheLogDoesNotExplainIsNamedUntilItEnds(String vm, GuestState state, String why) {
     Drill drill = emptied();
-    Hypervisor host = drill.simulation.halls.host("a2").hypervisor;
+    SimulatedHypervisor host = drill.simulation.halls.host("a2").hypervisor;
     host.receive(Attempt.newBuilder().setVm(vm).setVcpus(1).build(), 1L << 30);
     if (state == GuestState.PAUSED) {
-      host.fill(vm, new Hypervisor.State(0, 0, false, Power.ON));
+      host.fill(vm, new SimulatedHypervisor.State(0, 0, false, Power.ON));
     }
     String reason = why.replace("HOST", drill.runs("vm0").getLast());
     assertThat(status(drill.pass(30)).hosts().strays())
@@ -255,11 +257,11 @@ class SafeRacksTest {
   @Test
   void aVmThatComesBackStoppedOnItsHostIsNoLongerGone() {
     Drill drill = emptied();
-    Hypervisor host = drill.simulation.halls.host(drill.runs("vm0").getLast()).hypervisor;
+    SimulatedHypervisor host = drill.simulation.halls.host(drill.runs("vm0").getLast()).hypervisor;
     host.delete("vm0");
     assertThat(status(drill.pass(30)).vms().gone()).isEqualTo(1);
     host.receive(Attempt.newBuilder().setVm("vm0").setVcpus(1).build(), 1L << 30);
-    host.fill("vm0", new Hypervisor.State(0, 0, false, Power.ON));
+    host.fill("vm0", new SimulatedHypervisor.State(0, 0, false, Power.ON));
     assertThat(status(drill.pass(30)).vms().gone()).isZero();
     assertThat(status(drill).hosts().strays()).isEmpty();
   }

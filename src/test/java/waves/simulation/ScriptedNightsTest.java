@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import waves.audit.Audit;
-import waves.audit.Night;
+import waves.audit.RunEvidence;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.control.ledger.inventory.Inventories;
@@ -85,7 +85,7 @@ class ScriptedNightsTest {
     Simulation simulation =
         playing(world, List.of(), new ArrayList<>(), drain(5, 1, 900.0, "a0", "a1")).simulation;
     List<Event> evidence = simulation.run((_, _) -> {});
-    Summary summary = Audit.judge(new Night(world, List.of(evidence)));
+    Summary summary = Audit.judge(new RunEvidence(world, List.of(evidence)));
 
     assertThat(summary.findings()).isEmpty();
     assertThat(summary.drains())

@@ -19,13 +19,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
 import waves.audit.Audit;
-import waves.audit.Night;
+import waves.audit.RunEvidence;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.control.host.HostEffects;
 import waves.control.host.TransferEffects;
 import waves.control.ledger.inventory.Inventories;
-import waves.control.ledger.rows.Transfers;
+import waves.control.ledger.rows.DiskCopies;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
@@ -79,7 +79,7 @@ final class SeedingTest {
     return drill;
   }
 
-  private static Transfers transfers(Drill drill) {
+  private static DiskCopies transfers(Drill drill) {
     return requireNonNull(drill.simulation.ledger()).transfers();
   }
 
@@ -345,7 +345,8 @@ final class SeedingTest {
     drill.at(
         Fault.Step.RECEIVED,
         attempt -> {
-          Hypervisor destination = drill.simulation.halls.host(attempt.getDestination()).hypervisor;
+          SimulatedHypervisor destination =
+              drill.simulation.halls.host(attempt.getDestination()).hypervisor;
           destination.storageCuts++;
           drill.simulation.scene.agenda.after(1, () -> destination.storageCuts--);
         });
@@ -826,7 +827,7 @@ final class SeedingTest {
         drill.simulation.evidence().stream()
             .map(event -> event.equals(old) ? forged : event)
             .toList();
-    return Audit.judge(new Night(world, List.of(events))).findings().toString();
+    return Audit.judge(new RunEvidence(world, List.of(events))).findings().toString();
   }
 
   @Test

@@ -32,8 +32,8 @@ import waves.control.proto.SteerDrain;
 import waves.control.proto.ToScheduler;
 import waves.control.proto.Transfer;
 import waves.control.replica.Replicas;
-import waves.planner.assessment.Answer;
 import waves.planner.assessment.Assessment;
+import waves.planner.assessment.FitAnswer;
 import waves.planner.work.Blocked;
 import waves.scheduler.api.WhatIf;
 import waves.scheduler.view.StatusReader;
@@ -302,7 +302,7 @@ final class SeedsFollowThePlanTest {
           entry.getSeedingBuilder().getOpensBuilder(0).setDestination("b0");
           entry.getSeedingBuilder().getOpensBuilder(1).setDestination("c0");
         };
-    Function<Replica, Tap> parting =
+    Function<SimulatedScheduler, Tap> parting =
         replica ->
             (_, args, passOn) -> {
               if (args.size() == 2
@@ -573,7 +573,7 @@ final class SeedsFollowThePlanTest {
     drill.survey(site);
     drill.ask(Command.newBuilder().setSetPreparing(true));
     Assessment plan = drill.pass(600).whatIf().ofHall(site);
-    assertThat(plan.answer()).isEqualTo(Answer.NOT_KNOWN);
+    assertThat(plan.answer()).isEqualTo(FitAnswer.NOT_KNOWN);
     assertThat(plan.safeDeadlineS()).isNull();
   }
 
@@ -585,13 +585,13 @@ final class SeedsFollowThePlanTest {
     drill.ask(Command.newBuilder().setSetPreparing(true));
     WhatIf prepared = drill.pass(600).whatIf();
     double safeS = requireNonNull(prepared.ofHall(site).safeDeadlineS());
-    DoubleFunction<Answer> within =
+    DoubleFunction<FitAnswer> within =
         seconds ->
             prepared
                 .ofHall(site.withEvacuation(new Evacuation("a", List.of("b"), seconds, null)))
                 .answer();
-    assertThat(within.apply(safeS)).isEqualTo(Answer.FITS);
-    assertThat(within.apply(safeS - 2)).isEqualTo(Answer.NOT_KNOWN);
+    assertThat(within.apply(safeS)).isEqualTo(FitAnswer.FITS);
+    assertThat(within.apply(safeS - 2)).isEqualTo(FitAnswer.NOT_KNOWN);
     assertThat(drill.evacuate().pass(safeS).ledger().fleet().vmsLeft()).isZero();
   }
 

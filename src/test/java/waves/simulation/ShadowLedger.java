@@ -41,7 +41,7 @@ final class ShadowLedger {
     if (entry.getDecision().getTablesCount() == 0) {
       return;
     }
-    for (Replica replica : log.replicas) {
+    for (SimulatedScheduler replica : log.replicas) {
       if (replica.core() != null && replica.core().ledger().equals(stored)) {
         Step step = stepTo(replica.applied);
         Supplier<String> where = () -> replica.node.name + " after " + step.entry();

@@ -100,7 +100,7 @@ class SimulationTest {
   @Test
   void aLeaderWhoseClockLeapsStillWaitsForTheLeasesOfSilentAgents() {
     var drill = new Drill(Drill.hall(12)).evacuate().untilSeen(Event.Sending.class).pass(0.5);
-    Node sender =
+    SimulatedProcess sender =
         drill.simulation.halls.host(drill.events(Event.Sending.class).getFirst().host()).node;
     drill.simulation.injector.partition(
         new Network.Partition(Set.of(sender), drill.schedulers()), 5);

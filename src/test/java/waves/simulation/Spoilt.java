@@ -12,7 +12,9 @@ import waves.planner.api.Dispatcher;
 
 /** The production parts, with a tap on each dispatcher, scheduler or agent that is made. */
 record Spoilt(
-    Supplier<Tap> dispatchers, Function<Replica, Tap> schedulers, Function<String, Tap> agents)
+    Supplier<Tap> dispatchers,
+    Function<SimulatedScheduler, Tap> schedulers,
+    Function<String, Tap> agents)
     implements Parts {
   private static final Tap NONE = (_, _, passOn) -> passOn.get();
 
@@ -20,7 +22,7 @@ record Spoilt(
     return new Spoilt(taps, _ -> NONE, _ -> NONE);
   }
 
-  static Parts schedulers(Function<Replica, Tap> taps) {
+  static Parts schedulers(Function<SimulatedScheduler, Tap> taps) {
     return new Spoilt(() -> NONE, taps, _ -> NONE);
   }
 
@@ -51,7 +53,7 @@ record Spoilt(
 
   @Override
   public SchedulerEffects scheduler(String name, SchedulerEffects effects) {
-    return Tap.on(SchedulerEffects.class, effects, schedulers.apply((Replica) effects));
+    return Tap.on(SchedulerEffects.class, effects, schedulers.apply((SimulatedScheduler) effects));
   }
 
   @Override

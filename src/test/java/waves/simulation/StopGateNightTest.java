@@ -6,12 +6,18 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
+import waves.control.proto.AskDrain;
+import waves.control.proto.Command;
+import waves.control.proto.ToAgent;
 import waves.report.Report.Tone;
 import waves.scheduler.api.Status;
 import waves.scheduler.view.StatusReader;
@@ -170,6 +176,38 @@ class StopGateNightTest {
     drill.until(() -> drill.runs("vm0").size() == 2).pass(0.15);
     assertThat(rateOf(drill, "vm1")).isGreaterThan(9 * Units.GBPS);
     assertThat(drill.finish().aborts()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSwitchoverIsGivenLongerOnceAnAttemptHasFailed(boolean drained) {
+    Map<Long, Double> allowedS = new TreeMap<>();
+    World world = Drill.hall(1);
+    var drill =
+        new Drill(
+            world,
+            Spoilt.schedulers(_ ->
+                (method, args, passOn) -> {
+                  if (method.equals("send") && args.get(1) instanceof ToAgent sent) {
+                    sent.getGrant()
+                        .getOrdersList()
+                        .forEach(order ->
+                            allowedS.merge(order.getAttempt(), order.getStopForS(), Math::max));
+                  }
+                  return passOn.get();
+                }));
+    drill.survey(world.site());
+    drill.at(
+        Fault.Step.STOPPED, attempt -> drill.fault(Fault.Action.CUT, attempt.getDestination(), 1));
+
+    drill.simulation.begin(
+        drained
+            ? Command.newBuilder().setDrain(AskDrain.newBuilder().addHosts("a0"))
+            : drill.simulation.evacuation());
+
+    assertThat(drill.pass(60).ledger().fleet().residents("a0")).isEmpty();
+    List<Double> orders = List.copyOf(allowedS.values());
+    assertThat(orders.getLast()).isGreaterThan(orders.getFirst() + 0.02);
   }
 
   private static Vm largeGuest(String name, String host) {

@@ -39,7 +39,7 @@ class StoppedGuestsTest {
 
   /** Its stream from the source goes on. */
   private void cutFromSchedulers(String host) {
-    Node node = drill.simulation.halls.host(host).node;
+    SimulatedProcess node = drill.simulation.halls.host(host).node;
     var cut = new Network.Partition(Set.of(node), drill.schedulers());
     drill.simulation.halls.network.partitions.add(cut);
     node.after(FAULT_S, () -> drill.simulation.halls.network.partitions.remove(cut));
@@ -50,7 +50,7 @@ class StoppedGuestsTest {
     Consumer<Attempt> freezeOnceConfirmed =
         attempt -> {
           String host = attempt.getDestination();
-          Node node = drill.simulation.halls.host(host).node;
+          SimulatedProcess node = drill.simulation.halls.host(host).node;
           node.after(0.0001, () -> drill.fault(Fault.Action.PAUSE, host, 0.17));
         };
     assertThat(pauseWith(Fault.Step.RECEIVED, freezeOnceConfirmed)).isLessThan(LIMIT_S);

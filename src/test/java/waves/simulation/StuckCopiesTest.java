@@ -25,7 +25,7 @@ class StuckCopiesTest {
 
   /** Returns the cure. */
   private static Runnable hang(Drill drill, String host) {
-    Brake brake = drill.simulation.halls.host(host).brake;
+    SimulatedBrake brake = drill.simulation.halls.host(host).brake;
     brake.apply(NEXT_TO_NOTHING);
     drill.simulation.halls.streams.forEach(Stream::refresh);
     return () -> {

@@ -16,10 +16,10 @@ import waves.control.SchedulerEffects;
 import waves.control.host.HostEffects;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.rows.VmState;
+import waves.planner.api.AttemptView;
 import waves.planner.api.ClusterView;
 import waves.planner.api.Directives;
 import waves.planner.api.Dispatcher;
-import waves.planner.api.Move;
 import waves.planner.api.Pace;
 import waves.planner.api.Waits;
 import waves.site.Vm;
@@ -74,7 +74,7 @@ final class Transcript implements Parts {
           if (result instanceof Directives directives && !directives.paces.isEmpty()) {
             List<?> moves =
                 ((Collection<?>) args.getFirst())
-                    .stream().map(m -> paced((Move) m, directives)).toList();
+                    .stream().map(m -> paced((AttemptView) m, directives)).toList();
             note("dispatcher", method, List.of(args.get(1), moves));
           }
           return result;
@@ -93,7 +93,7 @@ final class Transcript implements Parts {
     }
   }
 
-  private static String paced(Move move, Directives directives) {
+  private static String paced(AttemptView move, Directives directives) {
     Pace pace = directives.paces.getOrDefault(move.attempt(), move.pace());
     return "%d %s %s%s: %.0f MB left, %.0f of %.0f MB/s, throttle %.2f, stop at %.0f MB"
         .formatted(

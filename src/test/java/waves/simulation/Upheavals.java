@@ -134,7 +134,7 @@ final class Upheavals {
 
   /** As the runbook says for a guest in doubt whose disks may have changed. */
   private void endOutdatedCopies() {
-    Replica leader = simulation.log.leader();
+    SimulatedScheduler leader = simulation.log.leader();
     SchedulerCore core = leader == null ? null : leader.core();
     if (leader != null && core != null && diedUnheard.stream().anyMatch(this::isHeldAtSource)) {
       core.read(view -> view.ifPresent(this::endOutdatedCopies), leader.node.nowS());
@@ -158,7 +158,7 @@ final class Upheavals {
    * operator resolves it, or resumes it there if its source has no copy.
    */
   private void tendRefusedCopies() {
-    Replica leader = simulation.log.leader();
+    SimulatedScheduler leader = simulation.log.leader();
     if (leader != null
         && leader.core() instanceof SchedulerCore core
         && core.ledger().attempts().all().stream().anyMatch(this::waitsAtDestination)) {
@@ -313,12 +313,12 @@ final class Upheavals {
 
   /** Every replica takes a snapshot, and the next leader may have nothing else to start from. */
   void failOverFromASnapshot() {
-    simulation.log.replicas.forEach(Replica::takeSnapshot);
+    simulation.log.replicas.forEach(SimulatedScheduler::takeSnapshot);
     Fault.Kind target = random.nextBoolean() ? Fault.Kind.LEADER : Fault.Kind.ALL_SCHEDULERS;
     simulation.injector.inject(Fault.of(0, Fault.Action.KILL, Fault.Target.of(target), 0.2));
   }
 
-  private Hypervisor hypervisor(String host) {
+  private SimulatedHypervisor hypervisor(String host) {
     return simulation.halls.host(host).hypervisor;
   }
 

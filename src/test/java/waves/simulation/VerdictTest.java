@@ -21,6 +21,8 @@ import waves.report.Notice;
 import waves.report.Rack;
 import waves.report.Report.Heading;
 import waves.report.Report.Tone;
+import waves.scheduler.api.HostStatus;
+import waves.scheduler.api.RackStatus;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.Verdict;
 import waves.scheduler.api.Verdict.Caveat;
@@ -81,9 +83,10 @@ class VerdictTest {
     Drill drill = emptied().fault(Fault.Action.KILL, "a0", 900).pass(10);
     assertInDoubt(drill, Kind.SILENT_HOSTS, "a0");
 
-    Replica first = drill.simulation.log.leader();
+    SimulatedScheduler first = drill.simulation.log.leader();
     drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 900);
-    drill.until(() -> drill.simulation.log.leader() instanceof Replica next && !next.equals(first));
+    drill.until(() ->
+        drill.simulation.log.leader() instanceof SimulatedScheduler next && !next.equals(first));
     for (int step = 0; step < 40; step++) {
       Verdict verdict = verdict(drill.pass(0.25));
       assertThat(verdict.tone()).isEqualTo(Tone.WARNING);
@@ -100,7 +103,7 @@ class VerdictTest {
     drill.simulation.operator.ask(Command.newBuilder().setEvacuate(evacuate), _ -> {});
     // Some of these reads fall between the commits of the files and of the guests' listings.
     List<Status> early = new ArrayList<>();
-    Replica leader = requireNonNull(drill.simulation.log.leader());
+    SimulatedScheduler leader = requireNonNull(drill.simulation.log.leader());
     Consumer<Optional<LeaderView>> read =
         view ->
             early.add(
@@ -195,15 +198,52 @@ class VerdictTest {
     assertThat(verdict(drill.pass(150)).caveats()).isEmpty();
   }
 
-  @Test
-  void aStoreInARackOfItsOwnIsADoubtWhileAGuestOfTheOtherHallUsesIt() {
+  /** Rack r9 holds only a store, which vm0 uses from the other hall. */
+  private static Drill hallWithARackOfStorage() {
     World world = Drill.hall(2, vm -> vm.name().equals("vm0") ? vm.on("b0").withStore("nfs") : vm);
     Site site =
         world
             .site()
             .withStores(
                 List.of(new Store("nfs", "a", List.of("r9"), 0, "", List.of("r9"), List.of())));
-    Drill drill = new Drill(world.withSite(site)).evacuate().pass(30);
+    return new Drill(world.withSite(site));
+  }
+
+  private static RackStatus rackOfStorage(Drill drill) {
+    StatusSnapshot snapshot = drill.lookAtRacksAndDisks();
+    RackStatus last = snapshot.withStorageRacks(snapshot.racks()).getLast();
+    assertThat(last.rack()).isEqualTo("r9");
+    return last;
+  }
+
+  @Test
+  void aRackOfStorageIsSafeOnlyWhileItsStoreIsUnusedAndEveryHostIsHeard() {
+    Drill drill = hallWithARackOfStorage().evacuate().pass(30);
+    assertThat(rackOfStorage(drill).state()).isEqualTo(HostStatus.State.OCCUPIED);
+    assertThat(rackOfStorage(drill).reasons()).containsExactly("store nfs serves the disks of vm0");
+
+    drill.simulation.halls.host("b0").shutDown("vm0");
+    assertThat(rackOfStorage(drill.pass(150)).state()).isEqualTo(HostStatus.State.EMPTY);
+
+    drill.fault(Fault.Action.KILL, "b1", 900).pass(10);
+    assertThat(rackOfStorage(drill).state()).isEqualTo(HostStatus.State.UNKNOWN);
+  }
+
+  @Test
+  void anUnusedRackOfStorageWaitsForTheRacksOfHosts() {
+    Drill drill = hallWithARackOfStorage().evacuate().pass(30);
+    drill.simulation.halls.host("b0").shutDown("vm0");
+    assertThat(rackOfStorage(drill.pass(150)).state()).isEqualTo(HostStatus.State.EMPTY);
+
+    Vm stray = new Vm("stray", "a0", 1L << 30, 1, "", "", "", 0.3, 0, null, null, List.of());
+    drill.simulation.halls.host("a0").hypervisor.boot(stray);
+    assertThat(rackOfStorage(drill).reasons())
+        .containsExactly("it holds only storage, and waits until rack r0 is safe");
+  }
+
+  @Test
+  void aStoreInARackOfItsOwnIsADoubtWhileAGuestOfTheOtherHallUsesIt() {
+    Drill drill = hallWithARackOfStorage().evacuate().pass(30);
     assertInDoubt(drill, Kind.UNSAFE_RACKS, "in r9, store nfs serves the disks of vm0");
 
     drill.simulation.halls.host("b0").shutDown("vm0");

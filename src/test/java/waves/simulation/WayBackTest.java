@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.audit.Audit;
-import waves.audit.Night;
+import waves.audit.RunEvidence;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.control.ledger.inventory.Inventories;
@@ -21,8 +21,8 @@ import waves.control.proto.Reply;
 import waves.planner.assessment.Fit;
 import waves.report.Report;
 import waves.report.VmRow;
-import waves.scheduler.view.NightReport;
-import waves.scheduler.view.PastNights;
+import waves.scheduler.view.EvacuationReport;
+import waves.scheduler.view.PastEvacuations;
 import waves.site.Host;
 import waves.site.Moment;
 import waves.site.Site;
@@ -44,14 +44,14 @@ class WayBackTest {
     var drill = new Drill(Drill.hall(3)).evacuate().pass(4_000);
     Summary first = goBack(drill).finish();
 
-    var run = new Night(drill.simulation.scene.world, List.of(drill.simulation.evidence()));
+    var run = new RunEvidence(drill.simulation.scene.world, List.of(drill.simulation.evidence()));
     for (Summary night : List.of(first, Audit.judge(run, 2))) {
       assertThat(night.moved()).isEqualTo(3);
       assertThat(night.timeS()).isBetween(3.0, 30.0);
       assertThat(night.late()).isFalse();
     }
     var record = drill.ledger().archive().records().getFirst();
-    Report report = NightReport.of(PastNights.snapshot("leader", record).night());
+    Report report = EvacuationReport.of(PastEvacuations.snapshot("leader", record).night());
     assertThat(report.heading().verdict()).isEqualTo("Done");
     assertThat(report.vms()).extracting(VmRow::from).containsExactly("a0", "a1", "a2");
     assertThat(report.vms()).extracting(VmRow::to).allMatch(host -> host.startsWith("b"));

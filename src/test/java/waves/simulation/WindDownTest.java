@@ -55,7 +55,7 @@ class WindDownTest {
   }
 
   private void windDown() {
-    Replica leader = requireNonNull(drill.simulation.log.leader());
+    SimulatedScheduler leader = requireNonNull(drill.simulation.log.leader());
     requireNonNull(leader.core()).windDown(() -> events.add("ready"), leader.node.nowS());
   }
 }

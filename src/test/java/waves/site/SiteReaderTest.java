@@ -217,7 +217,7 @@ class SiteReaderTest {
   @Test
   void aHugeFileIsRefusedUnread() throws IOException {
     try (var file = new RandomAccessFile(folder.resolve("vms.csv").toFile(), "rw")) {
-      file.setLength(Table.MOST_BYTES + 1);
+      file.setLength(CsvTable.MOST_BYTES + 1);
     }
     assertThatThrownBy(() -> SiteReader.read(folder)).hasMessageContaining("limit of 256 MiB");
   }

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import waves.agent.bare.Note.Phase;
+import waves.agent.bare.QemuNote.Phase;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Guest.State;
 import waves.agent.qemu.BlockJobs;
@@ -31,7 +31,7 @@ final class Facts {
   static Guest describe(
       String vm,
       Qmp qmp,
-      Custody custody,
+      QemuCustody custody,
       DiskRisks risks,
       EmulatedGuests emulated,
       QemuCommands wary)
@@ -85,7 +85,7 @@ final class Facts {
 
   /** QMP lists the addresses of virtio cards alone, and changes their state as it does. */
   static List<String> addresses(Qmp qmp) throws IOException {
-    return Cards.macs(qmp.human("info network"));
+    return QemuNetworkCards.macs(qmp.human("info network"));
   }
 
   private static State state(Qmp qmp, Phase phase) throws IOException {

@@ -16,7 +16,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import waves.agent.disk.MovedDisk;
 import waves.agent.hypervisor.GuestRefusedException;
-import waves.agent.hypervisor.Storage;
+import waves.agent.hypervisor.HostStorage;
 import waves.agent.qemu.BlockGraph;
 import waves.agent.qemu.Descriptors;
 import waves.agent.qemu.MemoryBackend;
@@ -63,7 +63,7 @@ record OpenDisks(List<Drive> drives) {
     return new OpenDisks(drives);
   }
 
-  static Storage.Opened all(QemuCommands qmp) throws IOException {
+  static HostStorage.Opened all(QemuCommands qmp) throws IOException {
     Descriptors process = Descriptors.of(qmp);
     List<String> files = new ArrayList<>();
     QemuProcess.of(Long.parseLong(process.process().getFileName().toString()))
@@ -73,7 +73,7 @@ record OpenDisks(List<Drive> drives) {
     drives(qmp, process, true)
         .values()
         .forEach(flash -> flash.forEach(one -> files.add(one.words())));
-    return new Storage.Opened(
+    return new HostStorage.Opened(
         images(qmp, process).values().stream().flatMap(List::stream).toList(),
         files.stream().filter(path -> path.startsWith("/")).sorted().toList());
   }
@@ -158,7 +158,7 @@ record OpenDisks(List<Drive> drives) {
   /** The devices whose storage another program or the kernel serves, unseen by QEMU. */
   private static Map<String, List<Disk>> servedAside(QemuCommands qmp) throws IOException {
     List<String> kinds = new ArrayList<>();
-    for (String folder : Hardware.DEVICES) {
+    for (String folder : GuestHardware.DEVICES) {
       for (JsonNode device : qmp.call("qom-list", Map.of("path", folder))) {
         Matcher kind = VHOST.matcher(device.path("type").asText());
         if (kind.matches()) {

@@ -12,8 +12,9 @@ import waves.agent.qemu.QemuProcess;
 import waves.site.Json;
 
 /**
- * A run of the start program whose QEMU has no {@link Note} yet. It is kept in a file, since the
- * program outlives an agent, and the QEMU that it brings would take the sockets of any later one.
+ * A run of the start program whose QEMU has no {@link QemuNote} yet. It is kept in a file, since
+ * the program outlives an agent, and the QEMU that it brings would take the sockets of any later
+ * one.
  *
  * @param pid the program's, or 0 just before it starts
  */

@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
-import waves.agent.bare.Note.Phase;
+import waves.agent.bare.QemuNote.Phase;
 import waves.agent.ceph.CephLogin;
 import waves.agent.ceph.RbdImage;
 import waves.agent.disk.BootFiles;
@@ -29,10 +29,10 @@ import waves.agent.hypervisor.DrivenGuest;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Guest.State;
-import waves.agent.hypervisor.Monitoring;
+import waves.agent.hypervisor.GuestMonitoring;
+import waves.agent.hypervisor.HostStorage;
 import waves.agent.hypervisor.NetworkCard;
 import waves.agent.hypervisor.StopRefusedException;
-import waves.agent.hypervisor.Storage;
 import waves.agent.qemu.Capabilities;
 import waves.agent.qemu.Claim;
 import waves.agent.qemu.DiskLatches;
@@ -43,7 +43,7 @@ import waves.agent.qemu.ImageDescriptions;
 import waves.agent.qemu.MemoryRisks;
 import waves.agent.qemu.Multifd;
 import waves.agent.qemu.OpenImages;
-import waves.agent.qemu.Outgoing;
+import waves.agent.qemu.OutgoingMigration;
 import waves.agent.qemu.Pacing;
 import waves.agent.qemu.PageSample;
 import waves.agent.qemu.QemuCommands;
@@ -84,13 +84,13 @@ final class QemuGuest implements DrivenGuest {
   private final ImageDescriptions images =
       new ImageDescriptions(StorageProbe::openFiles, () -> rbdImages().values());
   private final OpenImages openImages;
-  private volatile @Nullable Outgoing outgoing;
-  private volatile @Nullable Incoming incoming;
-  private volatile @Nullable Custody custody;
+  private volatile @Nullable OutgoingMigration outgoing;
+  private volatile @Nullable IncomingMigration incoming;
+  private volatile @Nullable QemuCustody custody;
   private volatile @Nullable Sighting lastSeen;
 
   /** The latest sending, until it has been cleared up after. */
-  private volatile @Nullable Outgoing ended;
+  private volatile @Nullable OutgoingMigration ended;
 
   /** The copy whose QEMU is being started, and may answer nothing until it has its memory. */
   private volatile @Nullable Guest starting;
@@ -101,7 +101,7 @@ final class QemuGuest implements DrivenGuest {
   private volatile boolean maySend = true;
 
   /** As they were when that attempt began. */
-  private volatile @Nullable Hardware hardware;
+  private volatile @Nullable GuestHardware hardware;
 
   private volatile long hardwareOf;
 
@@ -109,8 +109,8 @@ final class QemuGuest implements DrivenGuest {
   private volatile @Nullable String actInPause;
 
   /** What the source of the next arrival has said of its guest. */
-  private volatile Description described =
-      new Description(new OpenDisks(List.of()), List.of(), null);
+  private volatile QemuDescription described =
+      new QemuDescription(new OpenDisks(List.of()), List.of(), null);
 
   /** Why the guest was not executing when it was last described, or null if it was. */
   private volatile @Nullable Idle describedIdle;
@@ -141,7 +141,7 @@ final class QemuGuest implements DrivenGuest {
    * somebody else began is left alone.
    */
   private void takeOver(Qmp qmp) throws IOException {
-    var taken = new Custody(vm, qmp);
+    var taken = new QemuCustody(vm, qmp);
     custody = taken;
     maySend = true;
     if (taken.isOfAnAttempt()) {
@@ -152,8 +152,8 @@ final class QemuGuest implements DrivenGuest {
     }
   }
 
-  private Custody custody(Qmp qmp) throws IOException {
-    Custody held = custody;
+  private QemuCustody custody(Qmp qmp) throws IOException {
+    QemuCustody held = custody;
     if (held == null || !held.isOn(qmp)) {
       throw new IOException(monitor + " has closed its monitor");
     }
@@ -230,7 +230,7 @@ final class QemuGuest implements DrivenGuest {
 
   /** A guest that has just arrived is in its pause, so its QEMU is asked only whether it lives. */
   private Guest describe(Qmp qmp) throws IOException {
-    Incoming under = incoming;
+    IncomingMigration under = incoming;
     if (under != null
         && under.waitsAt(qmp)
         && custody(qmp).note().phase().holds()
@@ -253,7 +253,7 @@ final class QemuGuest implements DrivenGuest {
 
   @Override
   public List<NetworkCard> cards() throws IOException {
-    return Cards.parse(monitor.require().human("info network"));
+    return QemuNetworkCards.parse(monitor.require().human("info network"));
   }
 
   @Override
@@ -266,7 +266,7 @@ final class QemuGuest implements DrivenGuest {
 
   /** QEMU can only write them to a file, so the folder should be in memory. */
   @Override
-  public Monitoring.Pages samplePages(int mostBytes) throws IOException {
+  public GuestMonitoring.Pages samplePages(int mostBytes) throws IOException {
     Qmp qmp = requireInService();
     Path file = folder.file(vm, "pages-" + UUID.randomUUID());
     PageSample.Memory memory =
@@ -285,7 +285,7 @@ final class QemuGuest implements DrivenGuest {
   void expectSending(long attempt) throws IOException {
     if (hardware == null || hardwareOf != attempt) {
       images.requireStorageAnswers(monitor.require());
-      hardware = Hardware.read(wary(monitor.require()));
+      hardware = GuestHardware.read(wary(monitor.require()));
       hardwareOf = attempt;
     }
   }
@@ -317,7 +317,7 @@ final class QemuGuest implements DrivenGuest {
     return found;
   }
 
-  Storage.Opened opened() throws IOException {
+  HostStorage.Opened opened() throws IOException {
     return OpenDisks.all(images.layout(monitor.require()));
   }
 
@@ -330,7 +330,7 @@ final class QemuGuest implements DrivenGuest {
         .build();
   }
 
-  Description description(int sideChannels) throws IOException {
+  QemuDescription description(int sideChannels) throws IOException {
     Qmp qmp = requireInService();
     requireNone(MemoryRisks.obstacle(qmp, _ -> false));
     requireNone(emulated.obstacle(qmp));
@@ -342,7 +342,7 @@ final class QemuGuest implements DrivenGuest {
       requireNone(idle.obstacle(wary(qmp)));
     }
     describedIdle = idle;
-    return Description.of(
+    return QemuDescription.of(
         OpenDisks.read(wary(qmp), volumes, path -> diskMoves.isBeingFlattened(vm, path)),
         qmp,
         idle,
@@ -361,7 +361,7 @@ final class QemuGuest implements DrivenGuest {
   }
 
   /** Returns the tokens that the source is to look for. */
-  List<String> expect(Description source) throws IOException {
+  List<String> expect(QemuDescription source) throws IOException {
     var written = new Tokens(volumes, source.postscript());
     source.disks().drives().forEach(drive -> drive.images().forEach(written::expectSamePath));
     described = source;
@@ -397,12 +397,13 @@ final class QemuGuest implements DrivenGuest {
     Path socket = streamSocket();
     long memoryBytes = Facts.memoryBytes(qmp);
     Watchdog watchdog = QemuWatchdog.of(folder, vm);
-    Outgoing.Launch launch = Outgoing.launch(qmp, socket, pacing.multifd.channels());
-    Outgoing started =
+    OutgoingMigration.Launch launch =
+        OutgoingMigration.launch(qmp, socket, pacing.multifd.channels());
+    OutgoingMigration started =
         monitor.sender.hold(() ->
             idle != null
-                ? Outgoing.startIdle(qmp, socket, memoryBytes)
-                : Outgoing.start(qmp, socket, launch, pacing, memoryBytes, watchdog));
+                ? OutgoingMigration.startIdle(qmp, socket, memoryBytes)
+                : OutgoingMigration.start(qmp, socket, launch, pacing, memoryBytes, watchdog));
     outgoing = started;
     return started;
   }
@@ -411,7 +412,7 @@ final class QemuGuest implements DrivenGuest {
   public void stopAndFinish() throws IOException {
     var ordered = new AtomicBoolean();
     try {
-      Outgoing copy = outgoing();
+      OutgoingMigration copy = outgoing();
       Qmp qmp = requireInService();
       requireNone(openImages.obstacleAtStop());
       DiskLatches latches = DiskLatches.close(wary(qmp), folder.file(vm, "latch"), false);
@@ -443,8 +444,8 @@ final class QemuGuest implements DrivenGuest {
     outgoing().flash.requireAsSent();
   }
 
-  Outgoing outgoing() throws IOException {
-    Outgoing under = outgoing;
+  OutgoingMigration outgoing() throws IOException {
+    OutgoingMigration under = outgoing;
     if (under == null) {
       throw new IOException(vm + " is not being sent");
     }
@@ -460,7 +461,7 @@ final class QemuGuest implements DrivenGuest {
   public void cancel() throws IOException {
     pacing.expectThrottle(false);
     closeOutgoing();
-    if (ended instanceof Outgoing copy) {
+    if (ended instanceof OutgoingMigration copy) {
       monitor.await(SETTLE_LIMIT, "end its stream", copy::isOver);
     }
     Qmp qmp = monitor.find();
@@ -488,11 +489,11 @@ final class QemuGuest implements DrivenGuest {
     if (phase != Phase.SENDING && phase != Phase.KEPT) {
       return;
     }
-    Outgoing copy = ended;
+    OutgoingMigration copy = ended;
     if (copy != null && copy.canThrottle()) {
       monitor.await(SETTLE_LIMIT, "end its stream", copy::isOver);
       copy.disarm(qmp);
-    } else if (Capabilities.isOn(qmp, Outgoing.AUTO_CONVERGE)) {
+    } else if (Capabilities.isOn(qmp, OutgoingMigration.AUTO_CONVERGE)) {
       SyncTimer.disarm(qmp, streamSocket());
     }
     ended = null;
@@ -507,7 +508,8 @@ final class QemuGuest implements DrivenGuest {
     }
   }
 
-  private Incoming receiveThrough(Starter starter, Path start, long attempt) throws IOException {
+  private IncomingMigration receiveThrough(Starter starter, Path start, long attempt)
+      throws IOException {
     try {
       starter.awaitAnswering(monitor, described);
       Qmp qmp = monitor.require();
@@ -526,7 +528,7 @@ final class QemuGuest implements DrivenGuest {
       OpenDisks.read(qmp, volumes, _ -> false)
           .requireSameAs(described.disks(), diskMoves.arriving(attempt), vm, tokens);
       var begun =
-          new Incoming(
+          new IncomingMigration(
               monitor,
               qmp,
               starter.log(),
@@ -543,7 +545,7 @@ final class QemuGuest implements DrivenGuest {
   }
 
   void awaitFullState() throws IOException {
-    Incoming under = incoming;
+    IncomingMigration under = incoming;
     if (under == null) {
       throw new IOException(vm + " is not being received");
     }
@@ -583,9 +585,9 @@ final class QemuGuest implements DrivenGuest {
   @Override
   public void resume(long attempt) throws IOException {
     Qmp qmp = monitor.require();
-    Custody held = custody(qmp);
+    QemuCustody held = custody(qmp);
     held.require(attempt);
-    Incoming under = incoming;
+    IncomingMigration under = incoming;
     if (under != null && under.waitsAt(qmp)) {
       under.bootFiles.requireTpms();
       held.resume(under.isFirstResume());
@@ -604,7 +606,7 @@ final class QemuGuest implements DrivenGuest {
 
   @Override
   public void pause(long attempt) throws IOException {
-    Custody held = custody(monitor.require());
+    QemuCustody held = custody(monitor.require());
     held.require(attempt);
     held.pause();
   }
@@ -679,7 +681,7 @@ final class QemuGuest implements DrivenGuest {
 
   void detach() {
     closeOutgoing();
-    Incoming under = incoming;
+    IncomingMigration under = incoming;
     if (under != null) {
       under.close();
     }
@@ -696,21 +698,21 @@ final class QemuGuest implements DrivenGuest {
     if (Qmp.isTurn(event)) {
       turnedAt = Qmp.timeOf(event);
     }
-    if (event.path("event").asText().equals("RESUME") && custody instanceof Custody held) {
+    if (event.path("event").asText().equals("RESUME") && custody instanceof QemuCustody held) {
       held.heardResume();
       diskMoves.spareSnapshots(vm); // So `savevm` ends.
     }
-    if (outgoing instanceof Outgoing copy) {
+    if (outgoing instanceof OutgoingMigration copy) {
       copy.heard(event);
     }
-    Incoming under = incoming;
+    IncomingMigration under = incoming;
     if (under != null) {
       under.heard(event);
     }
   }
 
   private void closeOutgoing() {
-    Outgoing under = outgoing;
+    OutgoingMigration under = outgoing;
     outgoing = null;
     if (under != null) {
       ended = under;

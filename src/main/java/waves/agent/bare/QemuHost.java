@@ -26,9 +26,9 @@ import waves.agent.hypervisor.Glances;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.HostParts;
-import waves.agent.hypervisor.Progress;
+import waves.agent.hypervisor.HostStorage;
+import waves.agent.hypervisor.PreCopyProgress;
 import waves.agent.hypervisor.References;
-import waves.agent.hypervisor.Storage;
 import waves.agent.qemu.Claim;
 import waves.agent.qemu.EmulatedGuests;
 import waves.agent.qemu.HostMemory;
@@ -47,7 +47,7 @@ import waves.site.Dedicated;
 
 /** The QEMUs that listen in one folder. All that a new agent needs to know, it asks them. */
 final class QemuHost extends DrivenHost
-    implements Handshake, HostParts, Storage, QemuDiskMoves.Qemus {
+    implements Handshake, HostParts, HostStorage, QemuDiskMoves.Qemus {
   /** A QEMU that takes longer is taken over when it answers, before anything is asked of it. */
   private static final Duration ATTACH_LIMIT = Duration.ofSeconds(2);
 
@@ -262,7 +262,7 @@ final class QemuHost extends DrivenHost
   @Override
   public byte[] prepare(String vm, long attempt, byte[] description) throws IOException {
     try {
-      return Postscript.after(Map.of(), of(vm).expect(Description.read(description)));
+      return Postscript.after(Map.of(), of(vm).expect(QemuDescription.read(description)));
     } catch (JsonProcessingException e) {
       throw new IOException("the source of " + vm + " has another kind of hypervisor", e);
     }
@@ -281,7 +281,7 @@ final class QemuHost extends DrivenHost
   }
 
   @Override
-  public Progress progress(String vm) throws IOException {
+  public PreCopyProgress progress(String vm) throws IOException {
     return of(vm).outgoing().progress();
   }
 
@@ -322,7 +322,7 @@ final class QemuHost extends DrivenHost
 
   @Override
   public List<Class<?>> jsonTypes() {
-    return List.of(OpenDisks.class, Note.class, PendingStart.class);
+    return List.of(OpenDisks.class, QemuNote.class, PendingStart.class);
   }
 
   @Override

@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import waves.agent.qemu.Claim;
 import waves.agent.qemu.Holder;
-import waves.agent.qemu.Outgoing;
+import waves.agent.qemu.OutgoingMigration;
 import waves.net.SecureSocket;
 
 /**
@@ -21,14 +21,14 @@ record Sender(Path file, Claim claim) {
 
   /** Begins a stream. */
   interface Start {
-    Outgoing run() throws IOException;
+    OutgoingMigration run() throws IOException;
   }
 
   /** An agent that is awake closes the stream by itself once another has attached. */
-  Outgoing hold(Start start) throws IOException {
+  OutgoingMigration hold(Start start) throws IOException {
     Closeable open = FileChannel.open(Files.writeString(file, Holder.self()));
     try {
-      Outgoing copy = start.run();
+      OutgoingMigration copy = start.run();
       Thread.startVirtualThread(() -> {
         while (!copy.isOver()) {
           if (!claim.holds()) {

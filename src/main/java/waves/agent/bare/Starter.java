@@ -67,7 +67,7 @@ final class Starter {
    * The program may become QEMU, or end with status 0 once it has handed QEMU to another. Any
    * {@link Preallocation} counts as part of the start, since QEMU answers nothing meanwhile.
    */
-  void awaitAnswering(Monitor monitor, Description source) throws IOException {
+  void awaitAnswering(Monitor monitor, QemuDescription source) throws IOException {
     var fence = new AtomicReference<SocketChannel>();
     monitor.await(
         limit,

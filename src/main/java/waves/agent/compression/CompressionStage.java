@@ -33,7 +33,7 @@ public final class CompressionStage {
 
   private final int scale;
   private final int divisor;
-  private final Cores cores = new Cores(Limits.USUAL_MIGRATION_CORES);
+  private final CompressionCores cores = new CompressionCores(Limits.USUAL_MIGRATION_CORES);
   private final Demands demands = new Demands();
   private final Buffers buffers;
 
@@ -49,7 +49,7 @@ public final class CompressionStage {
     return scale;
   }
 
-  public Cores cores() {
+  public CompressionCores cores() {
     return cores;
   }
 
@@ -78,7 +78,7 @@ public final class CompressionStage {
 
   /** Compresses some pages as a stream would, on one of the cores. */
   public Sample sample(byte[] pages, Supplier<Codec> codecs) throws IOException {
-    return Job.start(() -> measure(pages, codecs), cores.queue(() -> false)).await();
+    return CompressionJob.start(() -> measure(pages, codecs), cores.queue(() -> false)).await();
   }
 
   private Sample measure(byte[] pages, Supplier<Codec> codecs) throws IOException {

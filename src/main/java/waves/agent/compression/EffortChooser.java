@@ -22,7 +22,7 @@ public final class EffortChooser {
   /** Memory that is left larger than this gains nothing from another effort. */
   private static final double MOST_PACKED = 0.8;
 
-  private final Cores cores;
+  private final CompressionCores cores;
   private final Demands demands;
   private final MovingRatio packed = new MovingRatio();
   private final Map<Effort, MovingRatio> seconds =
@@ -33,7 +33,7 @@ public final class EffortChooser {
   private long outBytes;
   private double coreS;
 
-  EffortChooser(Cores cores, Demands demands) {
+  EffortChooser(CompressionCores cores, Demands demands) {
     this.cores = cores;
     this.demands = demands;
   }

@@ -62,7 +62,7 @@ final class Chains {
       throws IOException {
     if (offered.stream().allMatch(disk -> disk.getCouldRestOnCount() == 0)) {
       return false;
-    } else if (Seed.read(Seed.file(transfer, folders)).orElse(null) instanceof Seed seed
+    } else if (SeedNote.read(SeedNote.file(transfer, folders)).orElse(null) instanceof SeedNote seed
         && seed.images().size() == offered.size()) {
       return seed.images().stream().filter(image -> image.format().equals(FileCopy.FORMAT)).count()
           > offered.stream().filter(disk -> disk.getDisk().getAsFile()).count();

@@ -230,7 +230,7 @@ final class DeviceImages implements ServedImages {
 
   /** The volume may hold its last user's data, over which the first pass writes data or zeros. */
   @Override
-  public void create(Seed.Image copy, OfferedDisk original, int group) throws IOException {
+  public void create(SeedNote.Image copy, OfferedDisk original, int group) throws IOException {
     delete(copy.file());
     String name =
         "%s-%s-%08x"
@@ -253,12 +253,12 @@ final class DeviceImages implements ServedImages {
   }
 
   @Override
-  public boolean isUsable(Seed.Image copy) throws IOException {
+  public boolean isUsable(SeedNote.Image copy) throws IOException {
     return find(copy.file()).filter(device -> device.lengthBytes() == copy.sizeBytes()).isPresent();
   }
 
   @Override
-  public void rename(Seed.Image copy, Seed.Image to) throws IOException {
+  public void rename(SeedNote.Image copy, SeedNote.Image to) throws IOException {
     if (!copy.file().equals(to.file())) {
       delete(to.file());
       Files.move(fileOf(copy.file(), NOTE), fileOf(to.file(), NOTE));
@@ -268,13 +268,13 @@ final class DeviceImages implements ServedImages {
 
   /** Copies are written past the page cache, so a write that is lost has been reported. */
   @Override
-  public void sync(Seed.Image copy) {}
+  public void sync(SeedNote.Image copy) {}
 
   @Override
-  public void dropCache(Seed.Image copy) {}
+  public void dropCache(SeedNote.Image copy) {}
 
   @Override
-  public ImageServer open(Seed.Image copy, String label) throws IOException {
+  public ImageServer open(SeedNote.Image copy, String label) throws IOException {
     String device = deviceOf(copy.file());
     if (devices.isClosedToAgent(device)) {
       program().grant(device);
@@ -320,30 +320,30 @@ final class DeviceImages implements ServedImages {
   }
 
   @Override
-  public DiskAddress addressOf(Seed.Image copy, String place) throws IOException {
+  public DiskAddress addressOf(SeedNote.Image copy, String place) throws IOException {
     return devices.addressOf(requireNote(copy.file()).path);
   }
 
   @Override
-  public void publish(Seed.Image copy, String place) throws IOException {
+  public void publish(SeedNote.Image copy, String place) throws IOException {
     note(copy.file(), requireNote(copy.file()).published(true));
   }
 
   @Override
-  public boolean isPublished(Seed.Image copy, String place) throws IOException {
+  public boolean isPublished(SeedNote.Image copy, String place) throws IOException {
     return exists(copy.file()) && requireNote(copy.file()).published;
   }
 
   /** A volume that is out of sight, as one that is not active, may have been used, and is left. */
   @Override
-  public void withdraw(Seed.Image copy, String place) throws IOException {
+  public void withdraw(SeedNote.Image copy, String place) throws IOException {
     if (exists(copy.file())) {
       note(copy.file(), requireNote(copy.file()).published(false));
     }
   }
 
   @Override
-  public void disown(Seed.Image copy) throws IOException {
+  public void disown(SeedNote.Image copy) throws IOException {
     forget(copy.file());
   }
 

@@ -83,7 +83,7 @@ final class DiskReceiver implements Inflow {
   DiskReceiver(
       Transfer transfer,
       long attempt,
-      Seed seed,
+      SeedNote seed,
       Path file,
       Folders folders,
       List<MovedDisk> moved,
@@ -122,9 +122,9 @@ final class DiskReceiver implements Inflow {
             .addAllFiles(readOnly.states()));
   }
 
-  private void openCopies(Seed seed, List<MovedDisk> moved) throws IOException {
+  private void openCopies(SeedNote seed, List<MovedDisk> moved) throws IOException {
     long base = 0;
-    for (Seed.Image image : seed.images()) {
+    for (SeedNote.Image image : seed.images()) {
       MovedDisk disk = moved.get(copies.size());
       String label = "the copy " + disk.to();
       ImageStore store = folders.images(image);
@@ -139,7 +139,7 @@ final class DiskReceiver implements Inflow {
   }
 
   /** The cause is noted before the copies close, or the stream's thread would report only that. */
-  private void flushUntilFailure(Seed seed, Path file) throws IOException {
+  private void flushUntilFailure(SeedNote seed, Path file) throws IOException {
     try {
       flushAll(seed, file);
     } catch (IOException e) {
@@ -148,8 +148,8 @@ final class DiskReceiver implements Inflow {
     }
   }
 
-  private void flushAll(Seed first, Path file) throws IOException {
-    Seed seed = first;
+  private void flushAll(SeedNote first, Path file) throws IOException {
+    SeedNote seed = first;
     while (nextFlush().point instanceof Checkpoint point) {
       long flushedBytes = cachedBytes.get();
       claim();
@@ -211,13 +211,13 @@ final class DiskReceiver implements Inflow {
     }
   }
 
-  private void dropCaches(Seed seed) throws IOException {
-    for (Seed.Image image : seed.images()) {
+  private void dropCaches(SeedNote seed) throws IOException {
+    for (SeedNote.Image image : seed.images()) {
       folders.images(image).dropCache(image);
     }
   }
 
-  private void closeCopies(Seed seed, Path file) throws IOException {
+  private void closeCopies(SeedNote seed, Path file) throws IOException {
     List<FileTime> restedAt = own.restedAt();
     boolean ours = false;
     try {
@@ -249,7 +249,7 @@ final class DiskReceiver implements Inflow {
   /** A write that failed may have damaged more than its own blocks, so no checkpoint holds then. */
   void noteFailure(Path file) throws IOException {
     if (copies.stream().anyMatch(copy -> copy.server.hasFailed())
-        && Seed.read(file).orElse(null) instanceof Seed seed
+        && SeedNote.read(file).orElse(null) instanceof SeedNote seed
         && !seed.checkpoint().isEmpty()) {
       seed.unchecked().saved(file);
     }

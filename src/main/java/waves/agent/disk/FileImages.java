@@ -168,34 +168,34 @@ final class FileImages implements ImageStore {
   }
 
   @Override
-  public void create(Seed.Image copy, OfferedDisk original, int group) throws IOException {
+  public void create(SeedNote.Image copy, OfferedDisk original, int group) throws IOException {
     Files.deleteIfExists(copy.path());
     ImageServer.create(copy, original, group);
   }
 
   /** libvirt may have left a copy to another owner, which is then of no use. */
   @Override
-  public boolean isUsable(Seed.Image copy) {
+  public boolean isUsable(SeedNote.Image copy) {
     return Files.isWritable(copy.path());
   }
 
   @Override
-  public void rename(Seed.Image copy, Seed.Image to) throws IOException {
+  public void rename(SeedNote.Image copy, SeedNote.Image to) throws IOException {
     Files.move(copy.path(), to.path(), ATOMIC_MOVE);
   }
 
   @Override
-  public void sync(Seed.Image copy) throws IOException {
+  public void sync(SeedNote.Image copy) throws IOException {
     Folders.sync(copy.path());
   }
 
   @Override
-  public void dropCache(Seed.Image copy) throws IOException {
+  public void dropCache(SeedNote.Image copy) throws IOException {
     ImageServer.dropCache(copy);
   }
 
   @Override
-  public ImageServer open(Seed.Image copy, String label) throws IOException {
+  public ImageServer open(SeedNote.Image copy, String label) throws IOException {
     return new ImageServer(List.of("--format=" + copy.format(), copy.file()), label);
   }
 
@@ -235,7 +235,8 @@ final class FileImages implements ImageStore {
   private Optional<LentCopy> ofAnotherHost(String vm, Path place) throws IOException {
     Path own = folders.makeHidden(store);
     for (Path host : MoreFiles.listFiles(folders.of(store).resolve(Folders.HIDDEN))) {
-      try (DirectoryStream<Path> files = Files.newDirectoryStream(host, Seed.prefix(vm) + "*")) {
+      try (DirectoryStream<Path> files =
+          Files.newDirectoryStream(host, SeedNote.prefix(vm) + "*")) {
         for (Path file : files) {
           if (!host.equals(own) && Files.isSameFile(file, place)) {
             return Optional.of(new LentCopy(this, file.toString()));
@@ -277,7 +278,7 @@ final class FileImages implements ImageStore {
   }
 
   @Override
-  public void publish(Seed.Image copy, String name) throws IOException {
+  public void publish(SeedNote.Image copy, String name) throws IOException {
     Path place = Path.of(name);
     Subfolders.make(requireNonNull(place.getParent()));
     Files.createLink(place, copy.path());
@@ -285,7 +286,7 @@ final class FileImages implements ImageStore {
   }
 
   @Override
-  public boolean isPublished(Seed.Image copy, String name) throws IOException {
+  public boolean isPublished(SeedNote.Image copy, String name) throws IOException {
     Path place = Path.of(name);
     return !Files.notExists(place)
         && Folders.exists(copy.path())
@@ -293,7 +294,7 @@ final class FileImages implements ImageStore {
   }
 
   @Override
-  public void withdraw(Seed.Image copy, String place) throws IOException {
+  public void withdraw(SeedNote.Image copy, String place) throws IOException {
     if (isPublished(copy, place)) {
       Files.delete(Path.of(place));
     }
@@ -301,7 +302,7 @@ final class FileImages implements ImageStore {
   }
 
   @Override
-  public void disown(Seed.Image copy) throws IOException {
+  public void disown(SeedNote.Image copy) throws IOException {
     if (Folders.exists(copy.path()) && (int) Files.getAttribute(copy.path(), "unix:nlink") > 1) {
       Files.delete(copy.path());
     }

@@ -173,7 +173,7 @@ public record Folders(
     return devices.get(store) instanceof DeviceImages own && own.holds(image) ? own : images(store);
   }
 
-  ImageStore images(Seed.Image copy) throws IOException {
+  ImageStore images(SeedNote.Image copy) throws IOException {
     return images(copy.store(), copy.file());
   }
 

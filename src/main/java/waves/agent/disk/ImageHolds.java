@@ -14,6 +14,9 @@ import waves.net.SecureSocket;
  * aside. Its owner can get around a bar in its definition, by defining the guest anew or reverting
  * it to a snapshot. But every QEMU and {@code qemu-img} heeds these locks, so the guest can neither
  * run on its old images nor change them. The locks end with the agent's process.
+ *
+ * <p>A block device is locked through its node. That keeps out {@code qemu-img} and its like, but
+ * not a QEMU to which libvirt has given a {@code /dev} of its own.
  */
 public final class ImageHolds {
   private final Map<String, List<SparseFile>> held = new ConcurrentHashMap<>();
@@ -22,12 +25,15 @@ public final class ImageHolds {
     return held.containsKey(vm);
   }
 
-  /** Locks those of the images that are files. It throws if a program has one open for writing. */
+  /**
+   * Locks those of the images that are files or block devices. It throws if a program has one open
+   * for writing.
+   */
   public void take(String vm, List<String> images) throws IOException {
     List<SparseFile> files = new ArrayList<>();
     try {
       for (String image : images) {
-        if (image.startsWith("/") && Files.isRegularFile(RealPath.parse(image))) {
+        if (image.startsWith("/") && Files.exists(RealPath.parse(image))) {
           files.add(SparseFile.toRead(RealPath.parse(image)));
           files.getLast().reserve();
         }

@@ -112,7 +112,7 @@ final class ImageServer implements CopyWriter {
   /**
    * Makes an empty image like its original, which only the agent's user and this group can open.
    */
-  static void create(Seed.Image image, OfferedDisk original, int group) throws IOException {
+  static void create(SeedNote.Image image, OfferedDisk original, int group) throws IOException {
     createEmpty(image.path(), group);
     if (!image.format().equals(FileCopy.FORMAT)) {
       format(image, original);
@@ -131,7 +131,7 @@ final class ImageServer implements CopyWriter {
     }
   }
 
-  private static void format(Seed.Image image, OfferedDisk original) throws IOException {
+  private static void format(SeedNote.Image image, OfferedDisk original) throws IOException {
     requireSuccess(
         start(
             "qemu-img",
@@ -213,12 +213,12 @@ final class ImageServer implements CopyWriter {
   }
 
   /** Has the kernel forget the image's pages that are flushed. */
-  static void dropCache(Seed.Image image) throws IOException {
+  static void dropCache(SeedNote.Image image) throws IOException {
     requireSuccess(start("dd", "if=" + image.file(), "iflag=nocache", "count=0", "status=none"));
   }
 
   /** It frees the clusters that an unclean end has leaked. */
-  static boolean hasSoundTables(Seed.Image image) throws IOException {
+  static boolean hasSoundTables(SeedNote.Image image) throws IOException {
     if (!image.format().equals("qcow2")) {
       return true;
     }

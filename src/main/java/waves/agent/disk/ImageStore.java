@@ -12,8 +12,8 @@ import waves.control.proto.OfferedDisk;
 
 /**
  * One store's images, as this host reaches them. There is an implementation for each kind of
- * storage, and it only keeps images. {@link Seed}, {@link LentCopy} and {@link Shelf} decide when
- * that is safe, and keep their notes in the store's {@linkplain Folders#hidden hidden folder}.
+ * storage, and it only keeps images. {@link SeedNote}, {@link LentCopy} and {@link Shelf} decide
+ * when that is safe, and keep their notes in the store's {@linkplain Folders#hidden hidden folder}.
  *
  * <p>An image is known by a string that only its store interprets, such as a file's path. Any
  * method may wait for as long as the storage hangs.
@@ -123,27 +123,27 @@ interface ImageStore {
    *
    * @param group the one that the agent shares with QEMU
    */
-  void create(Seed.Image copy, OfferedDisk original, int group) throws IOException;
+  void create(SeedNote.Image copy, OfferedDisk original, int group) throws IOException;
 
   /** Whether the copy was made with data that may match its original. */
-  default boolean isClone(Seed.Image copy) throws IOException {
+  default boolean isClone(SeedNote.Image copy) throws IOException {
     return false;
   }
 
   /** Whether the copy exists, and the agent may write it. */
-  boolean isUsable(Seed.Image copy) throws IOException;
+  boolean isUsable(SeedNote.Image copy) throws IOException;
 
   /** Gives a forgotten seed's copy to a new seed. */
-  void rename(Seed.Image copy, Seed.Image to) throws IOException;
+  void rename(SeedNote.Image copy, SeedNote.Image to) throws IOException;
 
   /** Throws if the storage has lost a write to the copy. A second call then passes. */
-  void sync(Seed.Image copy) throws IOException;
+  void sync(SeedNote.Image copy) throws IOException;
 
   /** Has this host forget what it has cached of the copy and flushed. */
-  void dropCache(Seed.Image copy) throws IOException;
+  void dropCache(SeedNote.Image copy) throws IOException;
 
   /** Starts a server that writes the copy. {@code label} names the copy in errors. */
-  ImageServer open(Seed.Image copy, String label) throws IOException;
+  ImageServer open(SeedNote.Image copy, String label) throws IOException;
 
   /** The file in which the agent notes, for a copy that is lent, that it still watches it. */
   Path pulseOf(String image) throws IOException;
@@ -159,20 +159,20 @@ interface ImageStore {
   String place(String vm, OfferedDisk disk, boolean hadCopies) throws IOException;
 
   /** How the guest's definition names a copy, once that is published in this place. */
-  default DiskAddress addressOf(Seed.Image copy, String place) throws IOException {
+  default DiskAddress addressOf(SeedNote.Image copy, String place) throws IOException {
     return DiskAddress.ofPath(place);
   }
 
   /** It never replaces an image, and its effect outlasts a power cut. */
-  void publish(Seed.Image copy, String place) throws IOException;
+  void publish(SeedNote.Image copy, String place) throws IOException;
 
-  boolean isPublished(Seed.Image copy, String place) throws IOException;
+  boolean isPublished(SeedNote.Image copy, String place) throws IOException;
 
   /** Takes the guest's name away from the copy, and leaves any other image of that name. */
-  void withdraw(Seed.Image copy, String place) throws IOException;
+  void withdraw(SeedNote.Image copy, String place) throws IOException;
 
   /** Leaves a copy that is published to the guest, so that it is no longer the seed's. */
-  void disown(Seed.Image copy) throws IOException;
+  void disown(SeedNote.Image copy) throws IOException;
 
   // Setting aside and deleting.
 

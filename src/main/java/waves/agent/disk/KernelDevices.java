@@ -81,9 +81,16 @@ final class KernelDevices implements Devices {
 
   @Override
   public String obstacleWhileIdle(String path) throws IOException {
-    return isOpen(path)
+    return isOpen(path) && !isReserved(path)
         ? "another program has it open, and may write it. `fuser %s` names that".formatted(path)
         : "";
+  }
+
+  /** The agent's own {@link ImageHolds} lock a device during its switchover. */
+  private static boolean isReserved(String path) throws IOException {
+    try (var device = SparseFile.toRead(Path.of(path))) {
+      return device.isReserved();
+    }
   }
 
   @Override

@@ -175,7 +175,7 @@ public final class QemuDiskMoves implements DiskMoves {
   private final Map<Rest, Backlog> backlogs =
       CacheBuilder.newBuilder().expireAfterWrite(BACKLOG_KEPT).<Rest, Backlog>build().asMap();
   private final Deletions deletions;
-  private final Placement placement;
+  private final ArrivalNames placement;
   private final IdleDisks idleDisks;
   private final Chains chains = new Chains();
   private final FileDigests digests = new FileDigests();
@@ -187,7 +187,7 @@ public final class QemuDiskMoves implements DiskMoves {
     this.folders = folders;
     this.qemus = qemus;
     shelf = new Shelf(folders);
-    placement = new Placement(folders);
+    placement = new ArrivalNames(folders);
     idleDisks = new IdleDisks(folders);
     deletions = new Deletions(folders, qemus);
   }
@@ -575,7 +575,7 @@ public final class QemuDiskMoves implements DiskMoves {
     return locked(
         transfer.getVm(),
         () ->
-            !(Seed.read(Seed.file(transfer, folders)).orElse(null) instanceof Seed seed)
+            !(SeedNote.read(SeedNote.file(transfer, folders)).orElse(null) instanceof SeedNote seed)
                 || seed.hasAny(folders, copy -> !copy.store().forListing().exists(copy.image())));
   }
 
@@ -596,11 +596,11 @@ public final class QemuDiskMoves implements DiskMoves {
     if (offered.isEmpty() || offered.size() != transfer.getDisksCount()) {
       throw new ProtocolException("its source has offered other disks than the log names");
     }
-    Path file = Seed.file(transfer, folders);
+    Path file = SeedNote.file(transfer, folders);
     if (attempt == NO_ATTEMPT) {
       takeBackForgotten(transfer);
     }
-    if (Seed.read(file).filter(seed -> seed.lentTo() != 0).isPresent()) {
+    if (SeedNote.read(file).filter(seed -> seed.lentTo() != 0).isPresent()) {
       throw new IOException("the copies of its disks are in use by an earlier attempt");
     }
     DiskReceiver earlier = receivers.get(transfer.getVm());
@@ -626,8 +626,8 @@ public final class QemuDiskMoves implements DiskMoves {
     List<MovedDisk> own = placement.choose(transfer, offered, others, hadCopies);
     List<MovedDisk> moved = Stream.concat(own.stream(), published.stream()).toList();
     receivers.remove(transfer.getVm());
-    Seed seed =
-        Seed.open(transfer, offered, folders, known, group)
+    SeedNote seed =
+        SeedNote.open(transfer, offered, folders, known, group)
             .boundFor(file, own.stream().map(disk -> disk.to().toString()).toList());
     if (attempt != NO_ATTEMPT) {
       for (int i = 0; i < own.size(); i++) {
@@ -683,7 +683,7 @@ public final class QemuDiskMoves implements DiskMoves {
       return true;
     }
     try {
-      if (Seed.read(Seed.file(transfer, folders)).orElse(null) instanceof Seed seed
+      if (SeedNote.read(SeedNote.file(transfer, folders)).orElse(null) instanceof SeedNote seed
           && seed.lentTo() == 0) {
         for (int i = 0; i < seed.places().size(); i++) {
           ImageStore images = folders.images(seed.images().get(i));
@@ -704,8 +704,8 @@ public final class QemuDiskMoves implements DiskMoves {
   private void takeBackForgotten(Transfer transfer) throws IOException {
     String vm = transfer.getVm();
     for (Path file :
-        folders.hiddenFiles(transfer.getDisks(0).getStore(), Seed.prefix(vm) + "*.json")) {
-      if (Seed.read(file).orElse(null) instanceof Seed seed
+        folders.hiddenFiles(transfer.getDisks(0).getStore(), SeedNote.prefix(vm) + "*.json")) {
+      if (SeedNote.read(file).orElse(null) instanceof SeedNote seed
           && seed.lentTo() != 0
           && !arriving.containsKey(seed.lentTo())
           && !isOpenIn(vm, seed)
@@ -790,13 +790,13 @@ public final class QemuDiskMoves implements DiskMoves {
     if (!folders.stores().contains(transfer.getDisks(0).getStore())) {
       return;
     }
-    Path file = Seed.file(transfer, folders);
-    if (Seed.read(file).filter(found -> found.lentTo() == attempt.getId()).isEmpty()) {
+    Path file = SeedNote.file(transfer, folders);
+    if (SeedNote.read(file).filter(found -> found.lentTo() == attempt.getId()).isEmpty()) {
       return;
     }
     Optional<List<FileTime>> writtenAt = closeCopies(receivers.get(vm));
     // Only now does the note tell of a write that has failed.
-    Seed seed = Seed.read(file).orElseThrow(() -> new NoSuchFileException(file.toString()));
+    SeedNote seed = SeedNote.read(file).orElseThrow(() -> new NoSuchFileException(file.toString()));
     boolean missing = seed.hasAny(folders, copy -> !copy.exists());
     boolean written =
         writtenAt.isPresent() && !missing
@@ -828,18 +828,18 @@ public final class QemuDiskMoves implements DiskMoves {
   }
 
   /** The copies that have names are now some guest's disks. Any other is set aside. */
-  private void leaveToOthers(String vm, Seed seed, Path file) throws IOException {
+  private void leaveToOthers(String vm, SeedNote seed, Path file) throws IOException {
     LOG.warn("left the copies to whoever has used them vm={} images={}", vm, seed.places());
-    for (Seed.Image image : seed.images()) {
+    for (SeedNote.Image image : seed.images()) {
       folders.images(image).disown(image);
     }
     setAside(vm, seed.lentTo(), seed, file, false);
   }
 
   /** {@code own} says that only the agent has written the copies. Any others are kept. */
-  private void setAside(String vm, long attempt, Seed seed, Path file, boolean own)
+  private void setAside(String vm, long attempt, SeedNote seed, Path file, boolean own)
       throws IOException {
-    for (Seed.Image image : seed.images()) {
+    for (SeedNote.Image image : seed.images()) {
       if (image.lent(folders).exists()) {
         shelf.expect(
             vm,
@@ -853,7 +853,7 @@ public final class QemuDiskMoves implements DiskMoves {
     shelf.take(
         vm,
         attempt,
-        seed.images().stream().map(Seed.Image::store).collect(toSet()),
+        seed.images().stream().map(SeedNote.Image::store).collect(toSet()),
         OtherGuests.NONE,
         own ? Watch.UNBROKEN : Watch.BROKEN);
     for (LentCopy copy : seed.copies(folders)) {
@@ -867,7 +867,7 @@ public final class QemuDiskMoves implements DiskMoves {
     return Drive.read(qemus.images(vm).layout(qmp), folders);
   }
 
-  private boolean isOpenIn(String vm, Seed seed) throws IOException {
+  private boolean isOpenIn(String vm, SeedNote seed) throws IOException {
     return qemus.monitor(vm).isPresent()
         && drivesOf(vm).stream()
             .map(Drive::disk)
@@ -912,8 +912,8 @@ public final class QemuDiskMoves implements DiskMoves {
    */
   private void setAsideIfRunOn(Transfer transfer) throws IOException {
     if (transfer.getMayHaveRun() && storesOf(transfer).contains(transfer.getDisks(0).getStore())) {
-      Path file = Seed.file(transfer, folders);
-      if (Seed.read(file).orElse(null) instanceof Seed seed
+      Path file = SeedNote.file(transfer, folders);
+      if (SeedNote.read(file).orElse(null) instanceof SeedNote seed
           && seed.lentTo() == 0
           && seed.checkpoint().isEmpty()) {
         setAside(transfer.getVm(), transfer.getId(), seed, file, true);
@@ -932,7 +932,7 @@ public final class QemuDiskMoves implements DiskMoves {
   /** It removes only the hidden names, so a guest that has landed on the copies keeps them. */
   private void deleteSeed(Transfer transfer) throws IOException {
     for (String store : storesOf(transfer)) {
-      for (Path file : folders.hiddenFiles(store, Seed.prefix(transfer) + "*")) {
+      for (Path file : folders.hiddenFiles(store, SeedNote.prefix(transfer) + "*")) {
         for (ImageStore images : folders.kinds(store)) {
           images.deleteCopyNotedIn(file);
         }

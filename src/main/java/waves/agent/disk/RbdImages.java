@@ -268,7 +268,7 @@ final class RbdImages implements ServedImages {
 
   /** The parent is never trusted: the copy is then checked by hashes. */
   @Override
-  public void create(Seed.Image copy, OfferedDisk original, int group) throws IOException {
+  public void create(SeedNote.Image copy, OfferedDisk original, int group) throws IOException {
     String name = nameOf(copy.file());
     note(copy.file(), new Note("", 0));
     remove(name);
@@ -294,19 +294,19 @@ final class RbdImages implements ServedImages {
   }
 
   @Override
-  public boolean isClone(Seed.Image copy) throws IOException {
+  public boolean isClone(SeedNote.Image copy) throws IOException {
     return info(presentName(copy.file())).filter(header -> !header.parent().isEmpty()).isPresent();
   }
 
   @Override
-  public boolean isUsable(Seed.Image copy) throws IOException {
+  public boolean isUsable(SeedNote.Image copy) throws IOException {
     return pool.info(nameOf(copy.file()))
         .filter(header -> header.sizeBytes() == copy.sizeBytes())
         .isPresent();
   }
 
   @Override
-  public void rename(Seed.Image copy, Seed.Image to) throws IOException {
+  public void rename(SeedNote.Image copy, SeedNote.Image to) throws IOException {
     if (!copy.file().equals(to.file())) {
       note(to.file(), new Note("", 0));
       remove(nameOf(to.file()));
@@ -325,17 +325,17 @@ final class RbdImages implements ServedImages {
 
   /** Ceph answers a write only once it is stored. */
   @Override
-  public void sync(Seed.Image copy) {}
+  public void sync(SeedNote.Image copy) {}
 
   @Override
-  public void dropCache(Seed.Image copy) {}
+  public void dropCache(SeedNote.Image copy) {}
 
   /**
    * A server that was killed has left its lock. The new one might never write, and breaking that
    * lock would then hold up the guest's first write.
    */
   @Override
-  public ImageServer open(Seed.Image copy, String label) throws IOException {
+  public ImageServer open(SeedNote.Image copy, String label) throws IOException {
     String name = presentName(copy.file());
     if (!pool.watchers(name).isEmpty()) {
       throw new IOException("another program has %s open".formatted(label));
@@ -391,14 +391,14 @@ final class RbdImages implements ServedImages {
   }
 
   @Override
-  public DiskAddress addressOf(Seed.Image copy, String place) throws IOException {
+  public DiskAddress addressOf(SeedNote.Image copy, String place) throws IOException {
     PoolSettings settings = pool.settings();
     return new DiskAddress(
         settings.diskOf(nameOf(place)), false, settings.user(), settings.secret());
   }
 
   @Override
-  public void publish(Seed.Image copy, String place) throws IOException {
+  public void publish(SeedNote.Image copy, String place) throws IOException {
     note(copy.file(), new Note(place, status(copy.file()).identity()));
     rename(copy.file(), place);
   }
@@ -408,12 +408,12 @@ final class RbdImages implements ServedImages {
    * and one that has any name but its hidden one does not end with its seed.
    */
   @Override
-  public boolean isPublished(Seed.Image copy, String place) throws IOException {
+  public boolean isPublished(SeedNote.Image copy, String place) throws IOException {
     return noteOf(copy.file()).filter(note -> note.place.equals(place)).isPresent();
   }
 
   @Override
-  public void withdraw(Seed.Image copy, String place) throws IOException {
+  public void withdraw(SeedNote.Image copy, String place) throws IOException {
     if (presentName(copy.file()).equals(nameOf(place))) {
       rename(place, copy.file());
     }
@@ -421,7 +421,7 @@ final class RbdImages implements ServedImages {
   }
 
   @Override
-  public void disown(Seed.Image copy) throws IOException {
+  public void disown(SeedNote.Image copy) throws IOException {
     note(copy.file(), new Note("", 0));
   }
 

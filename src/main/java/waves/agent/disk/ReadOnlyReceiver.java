@@ -197,7 +197,7 @@ final class ReadOnlyReceiver implements Closeable {
 
   /** The transfer's own link to an entry of the pool, which goes with the rest of its seed. */
   private Path link(Wanted file) throws IOException {
-    return host.folders.makeHidden(file.store).resolve(Seed.prefix(transfer) + key(file));
+    return host.folders.makeHidden(file.store).resolve(SeedNote.prefix(transfer) + key(file));
   }
 
   private void hold(Wanted file, Path entry) throws IOException {

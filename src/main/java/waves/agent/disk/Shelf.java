@@ -292,13 +292,13 @@ record Shelf(Folders folders) {
   private Map<Path, List<Entry>> withForgottenSeeds(String store, Known known) throws IOException {
     Map<Path, List<Entry>> all = new TreeMap<>();
     notesIn(store, "aside-").forEach((file, entry) -> all.put(file, List.of(entry)));
-    Seed.forgotten(folders, store, known)
+    SeedNote.forgotten(folders, store, known)
         .forEach(
             (file, seed) -> all.put(file, seed.images().stream().map(Shelf::entryOf).toList()));
     return all;
   }
 
-  private static Entry entryOf(Seed.Image copy) {
+  private static Entry entryOf(SeedNote.Image copy) {
     return new Entry(
         copy.vm(), copy.transfer(), copy.store(), "", 0, copy.file(), copy.sizeBytes(), 0, false);
   }

@@ -203,6 +203,11 @@ final class SparseFile implements Closeable {
     }
   }
 
+  /** Whether somebody else keeps every QEMU from writing the file, as {@link #reserve} does. */
+  boolean isReserved() throws IOException {
+    return isLocked(FORBIDS_WRITES) && !isLocked(WRITES);
+  }
+
   /** False if anybody else has claimed the file, even another thread or another host. */
   boolean claim() throws IOException {
     return lock(F_WRLCK, 0);

@@ -3,7 +3,7 @@ package waves.agent.hypervisor;
 import java.io.IOException;
 import java.util.List;
 
-/** One VM of a {@link DrivenHost}. Each call is that of {@link Monitoring}, for this VM. */
+/** One VM of a {@link DrivenHost}. Each call is that of {@link GuestMonitoring}, for this VM. */
 public interface DrivenGuest extends MovingGuest {
   List<String> addresses() throws IOException;
 
@@ -11,5 +11,5 @@ public interface DrivenGuest extends MovingGuest {
 
   long sample(double windowS) throws IOException;
 
-  Monitoring.Pages samplePages(int mostBytes) throws IOException;
+  GuestMonitoring.Pages samplePages(int mostBytes) throws IOException;
 }

@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** A {@link MovingHost} whose guests have processes, and so can be measured too. */
-public abstract class DrivenHost extends MovingHost implements Monitoring {
+public abstract class DrivenHost extends MovingHost implements GuestMonitoring {
   @Override
   protected abstract DrivenGuest of(String vm);
 
@@ -41,7 +41,7 @@ public abstract class DrivenHost extends MovingHost implements Monitoring {
   }
 
   @Override
-  public final Monitoring.Pages samplePages(String vm, int mostBytes) throws IOException {
+  public final GuestMonitoring.Pages samplePages(String vm, int mostBytes) throws IOException {
     return of(vm).samplePages(mostBytes);
   }
 }

@@ -5,7 +5,7 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Set;
 
-/** Implements {@link Monitoring#awaitGuestsOtherThan} by a cheap look now and then. */
+/** Implements {@link GuestMonitoring#awaitGuestsOtherThan} by a cheap look now and then. */
 public final class Glances {
   public static final Duration EVERY = Duration.ofMillis(250);
 

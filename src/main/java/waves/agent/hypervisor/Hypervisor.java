@@ -48,7 +48,7 @@ public interface Hypervisor extends Closeable {
   ReadableByteChannel startSending(String vm, long attempt) throws IOException;
 
   /** How far the VM's sending has come. */
-  Progress progress(String vm) throws IOException;
+  PreCopyProgress progress(String vm) throws IOException;
 
   /**
    * Slows a guest that is being sent, until this is called with 0 or the sending ends. A driver may

@@ -1,6 +1,6 @@
 package waves.agent.libvirt;
 
-import static waves.agent.libvirt.Topology.numbers;
+import static waves.agent.libvirt.HostTopology.numbers;
 import static waves.agent.libvirt.Xml.child;
 import static waves.agent.libvirt.Xml.children;
 
@@ -65,11 +65,11 @@ record Allotment(SortedSet<Integer> cpus, List<Pool> memory) implements Need {
   }
 
   static Allotment of(Element domain) throws IOException {
-    return of(domain, Topology.OWN);
+    return of(domain, HostTopology.OWN);
   }
 
   /** What the definition takes on that host, whose mounts give unsized huge pages their size. */
-  static Allotment of(Element domain, Topology host) throws IOException {
+  static Allotment of(Element domain, HostTopology host) throws IOException {
     List<Pool> memory = new ArrayList<>();
     for (Element cell : children(child(child(domain, "cpu"), "numa"), "cell")) {
       int id = (int) number(cell.getAttribute("id"));
@@ -98,7 +98,7 @@ record Allotment(SortedSet<Integer> cpus, List<Pool> memory) implements Need {
   }
 
   /** What the plan adds up. Memory that may lie on several nodes counts on none of them. */
-  Dedicated counted(Topology host) throws IOException {
+  Dedicated counted(HostTopology host) throws IOException {
     Map<String, Long> amounts = host.countCpus(cpus);
     for (Pool pool : drawnOn()) {
       if (pool.nodes.size() <= 1) {
@@ -135,7 +135,7 @@ record Allotment(SortedSet<Integer> cpus, List<Pool> memory) implements Need {
   @Override
   public Optional<String> objection(Host host) throws IOException {
     try {
-      var _ = fit(Topology.OWN, host.allotments().ofGuests());
+      var _ = fit(HostTopology.OWN, host.allotments().ofGuests());
       return Optional.empty();
     } catch (GuestRefusedException refusal) {
       return Optional.ofNullable(refusal.getMessage());
@@ -147,7 +147,7 @@ record Allotment(SortedSet<Integer> cpus, List<Pool> memory) implements Need {
    * there is no room. On a host with no huge pages only its row limits plain memory, which the
    * operator may overcommit.
    */
-  Map<Integer, Integer> fit(Topology host, Collection<Allotment> others) throws IOException {
+  Map<Integer, Integer> fit(HostTopology host, Collection<Allotment> others) throws IOException {
     for (Pool pool : drawnOn()) {
       long freeKib =
           host.sizeKib(pool) - others.stream().mapToLong(other -> other.kibIn(pool)).sum();
@@ -206,7 +206,7 @@ record Allotment(SortedSet<Integer> cpus, List<Pool> memory) implements Need {
    * A DIMM or virtio-mem device is backed like the guest's node that it is plugged into, unless it
    * names its own page size or host nodes. Of virtio-mem, only the plugged part takes room.
    */
-  private static Pool poolOfDevice(Element domain, Element device, Topology host)
+  private static Pool poolOfDevice(Element domain, Element device, HostTopology host)
       throws IOException {
     Element target = child(device, "target");
     long kib =
@@ -227,7 +227,8 @@ record Allotment(SortedSet<Integer> cpus, List<Pool> memory) implements Need {
   }
 
   /** A setting for one of the guest's own nodes outranks one for all. */
-  private static Pool pool(Element domain, int cell, long kib, Topology host) throws IOException {
+  private static Pool pool(Element domain, int cell, long kib, HostTopology host)
+      throws IOException {
     Element huge = child(child(domain, "memoryBacking"), "hugepages");
     long pageKib =
         huge != null && child(huge, "page") == null

@@ -38,14 +38,14 @@ final class Allotments {
    */
   Map<Integer, Integer> reserve(String vm, Element live) throws IOException {
     Allotment wanted = Allotment.of(live);
-    if (!wanted.holdsAny() && !Topology.OWN.hasHugePages()) {
+    if (!wanted.holdsAny() && !HostTopology.OWN.hasHugePages()) {
       return Map.of();
     }
     synchronized (arriving) {
       Map<String, Allotment> others = new HashMap<>(arriving);
       others.putAll(read());
       others.remove(vm);
-      Map<Integer, Integer> instead = wanted.fit(Topology.OWN, others.values());
+      Map<Integer, Integer> instead = wanted.fit(HostTopology.OWN, others.values());
       var fitted = (Element) live.cloneNode(true);
       Allotment.repin(fitted, instead);
       arriving.put(vm, Allotment.of(fitted));
@@ -71,6 +71,6 @@ final class Allotments {
 
   private boolean isArriving(Domain domain) throws IOException {
     return libvirt.state(domain).isUnfinished()
-        && notes.read(domain.name()).filter(Note::neverRan).isPresent();
+        && notes.read(domain.name()).filter(DomainNote::neverRan).isPresent();
   }
 }

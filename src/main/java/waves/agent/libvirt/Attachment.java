@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 import waves.agent.disk.Folders;
 import waves.agent.qemu.Claim;
 import waves.agent.qemu.EmulatedGuests;
-import waves.agent.qemu.Outgoing;
+import waves.agent.qemu.OutgoingMigration;
 import waves.agent.qemu.Polling;
 import waves.agent.qemu.StreamKeeper;
 import waves.agent.qemu.Watchdog;
@@ -36,7 +36,7 @@ final class Attachment implements Closeable {
   private static final Duration ERRAND_PATIENCE = Duration.ofSeconds(3);
 
   final Notes notes;
-  final Offers offers;
+  final HostOffers offers;
   final StateFiles stateFiles;
   final StatePlaces statePlaces;
   final NvramFiles nvramFiles;
@@ -83,10 +83,10 @@ final class Attachment implements Closeable {
     notes = new Notes(Files.createDirectories(folder.resolve("notes"), ownerOnly));
     stateFiles = new StateFiles(notes);
     Path lasting = lasting(folder);
-    statePlaces = new StatePlaces(Places.root(folder));
+    statePlaces = new StatePlaces(AllowedPaths.root(folder));
     nvramFiles = new NvramFiles(notes, stateFiles, lasting);
     keptDefinitions = new KeptDefinitions(lasting, folder);
-    offers = new Offers(Places.root(folder).resolve("var/lib/waves-offers"));
+    offers = new HostOffers(AllowedPaths.root(folder).resolve("var/lib/waves-offers"));
     // It comes first, so that an agent with the wrong socket leaves a working one alone.
     daemon = Libvirt.connect(socket, Watchdog.PATIENCE);
     try {
@@ -102,7 +102,7 @@ final class Attachment implements Closeable {
 
   /** The agent's folder that outlasts a reboot, given the driver's folder. */
   static Path lasting(Path folder) {
-    return Places.root(folder).resolve("var/lib/waves-agent");
+    return AllowedPaths.root(folder).resolve("var/lib/waves-agent");
   }
 
   Libvirt connect() throws IOException {
@@ -134,14 +134,14 @@ final class Attachment implements Closeable {
     return new Need.Host(
         libvirt,
         new Allotments(libvirt, notes, arriving),
-        new Places(folder, Mounts.OWN),
+        new AllowedPaths(folder, Mounts.OWN),
         volumes,
         diskFolders,
         new Abilities(libvirt),
         offers);
   }
 
-  StreamKeeper keep(Outgoing copy, String vm) throws IOException {
+  StreamKeeper keep(OutgoingMigration copy, String vm) throws IOException {
     try {
       return new StreamKeeper(copy, OrphanedCopy.command(socket, vm), notes.file(vm, "watchdog"));
     } catch (IOException e) {

@@ -86,7 +86,7 @@ final class Belongings {
     }
     List<Element> others = new ArrayList<>();
     others.add(Xml.parse(libvirt.xml(domain, Libvirt.XML_INACTIVE)));
-    others.addAll(Snapshots.read(libvirt, domain).parsed());
+    others.addAll(DomainSnapshots.read(libvirt, domain).parsed());
     // A flattened copy would lose the point at which each snapshot was taken.
     boolean hasSnapshots = others.size() > 1;
     if (!domain.isActive() && libvirt.hasSavedImage(domain)) {

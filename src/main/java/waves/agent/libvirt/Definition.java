@@ -15,9 +15,9 @@ record Definition(
     String xml,
     Autostart autostart,
     List<String> checkpoints,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Snapshots snapshots) {
-  Snapshots snapshotsOrNone() {
-    return snapshots == null ? Snapshots.NONE : snapshots;
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DomainSnapshots snapshots) {
+  DomainSnapshots snapshotsOrNone() {
+    return snapshots == null ? DomainSnapshots.NONE : snapshots;
   }
 
   /** With the text of an {@link Offer} in place of its own, unless that is empty. */

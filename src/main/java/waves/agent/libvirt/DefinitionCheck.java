@@ -20,7 +20,8 @@ import waves.agent.qemu.QemuProcess;
  * without this one agent's key would be root on every other host.
  *
  * <p>Sections, devices and their kinds pass only if they are listed here. Within those, every path
- * must be one of the {@link Places}, or a file that libvirt or the system provides for guests.
+ * must be one of the {@link AllowedPaths}, or a file that libvirt or the system provides for
+ * guests.
  *
  * @param allowed the parts that are not looked into
  */
@@ -31,7 +32,7 @@ record DefinitionCheck(String vm, Pools pools, Predicate<String> allowed, Judge 
   }
 
   /** A check for a guest that arrives here. */
-  DefinitionCheck(String vm, Places places, Pools pools) {
+  DefinitionCheck(String vm, AllowedPaths places, Pools pools) {
     this(
         vm,
         pools,
@@ -121,10 +122,10 @@ record DefinitionCheck(String vm, Pools pools, Predicate<String> allowed, Judge 
     if (!snapshot.getTagName().equals("domainsnapshot")) {
       throw notTheGuests();
     }
-    for (Element definition : Snapshots.definitionsOf(snapshot)) {
+    for (Element definition : DomainSnapshots.definitionsOf(snapshot)) {
       checkDomain(definition);
     }
-    for (Element disk : Snapshots.disksOf(snapshot)) {
+    for (Element disk : DomainSnapshots.disksOf(snapshot)) {
       if (disk.getAttribute("type").isEmpty()) {
         disk.setAttributeNS(null, "type", "file");
       }

@@ -10,10 +10,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
-import waves.agent.hypervisor.Progress;
+import waves.agent.hypervisor.PreCopyProgress;
 import waves.agent.hypervisor.References;
 import waves.agent.hypervisor.SideChannels;
-import waves.agent.qemu.Outgoing;
+import waves.agent.qemu.OutgoingMigration;
 import waves.agent.reference.QemuPages;
 import waves.site.Json;
 
@@ -52,12 +52,12 @@ abstract sealed class Departure implements ReadableByteChannel, SideChannels.Sen
     latchImage = attachment.streamSocket();
   }
 
-  abstract Outgoing copy();
+  abstract OutgoingMigration copy();
 
   /** Takes in one of QEMU's events. It makes no call. */
   abstract void heard(String event);
 
-  abstract Progress progress() throws IOException;
+  abstract PreCopyProgress progress() throws IOException;
 
   abstract void stopAndFinish() throws IOException;
 
@@ -142,7 +142,7 @@ abstract sealed class Departure implements ReadableByteChannel, SideChannels.Sen
     requireOpen();
     requireStoppedAsSent();
     copy().flash.requireAsSent();
-    var definitions = new Definitions(libvirt);
+    var definitions = new DefinitionMover(libvirt);
     Definition definition = definitions.read(domain);
     notes.change(domain.name(), attempt, note -> note.owing(definition.autostart()));
     definitions.release(domain, attempt, definition);
@@ -163,7 +163,7 @@ abstract sealed class Departure implements ReadableByteChannel, SideChannels.Sen
   synchronized void requireUnchanged() throws IOException {
     requireStoppedAsSent();
     Definition sent = handedOver();
-    if (!new Definitions(libvirt)
+    if (!new DefinitionMover(libvirt)
         .read(domain)
         .equals(new Definition(sent.xml(), Autostart.OFF, sent.checkpoints(), sent.snapshots()))) {
       throw new IOException("the definition of " + domain.name() + " was changed in its pause");
@@ -171,7 +171,8 @@ abstract sealed class Departure implements ReadableByteChannel, SideChannels.Sen
   }
 
   final String liveDigest() throws IOException {
-    return Description.liveDigest(libvirt.xml(domain, Libvirt.XML_SECURE | Libvirt.XML_MIGRATABLE));
+    return DomainDescription.liveDigest(
+        libvirt.xml(domain, Libvirt.XML_SECURE | Libvirt.XML_MIGRATABLE));
   }
 
   @Override

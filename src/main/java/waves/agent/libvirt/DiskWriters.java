@@ -16,7 +16,7 @@ import waves.agent.storage.RealPath;
  *
  * @param byPath the domains' names
  */
-record DiskWriters(SetMultimap<String, String> byPath, Places places) {
+record DiskWriters(SetMultimap<String, String> byPath, AllowedPaths places) {
   /** It asks nothing of a running domain, which may be in a switchover. */
   static DiskWriters read(Need.Host host) throws IOException {
     Libvirt libvirt = host.libvirt();

@@ -26,7 +26,7 @@ record DomainLog(Path file) {
   /** {@code folder} is the driver's. */
   static DomainLog of(String vm, Path folder) {
     return new DomainLog(
-        RealPath.parse("%s/var/log/libvirt/qemu/%s.log".formatted(Places.root(folder), vm)));
+        RealPath.parse("%s/var/log/libvirt/qemu/%s.log".formatted(AllowedPaths.root(folder), vm)));
   }
 
   /** The first errors of the latest QEMU, which give the cause, or else where to look for them. */

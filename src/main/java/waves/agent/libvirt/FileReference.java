@@ -22,7 +22,7 @@ record FileReference(Element element, Disk file, String format) {
   /** Each disk's images from the top down, as far as they are spelled out, and each other file. */
   static List<List<FileReference>> chains(Element root) {
     List<List<FileReference>> chains = new ArrayList<>();
-    Stream.concat(DomainDisks.elements(root).stream(), Snapshots.disksOf(root).stream())
+    Stream.concat(DomainDisks.elements(root).stream(), DomainSnapshots.disksOf(root).stream())
         .map(FileReference::chainOf)
         .filter(chain -> !chain.isEmpty())
         .forEach(chains::add);
@@ -36,7 +36,7 @@ record FileReference(Element element, Disk file, String format) {
       chains.add(
           List.of(new FileReference(memory, Disk.file(memory.getAttribute("file"), false), RAW)));
     }
-    Snapshots.definitionsOf(root).forEach(definition -> chains.addAll(chains(definition)));
+    DomainSnapshots.definitionsOf(root).forEach(definition -> chains.addAll(chains(definition)));
     return chains;
   }
 

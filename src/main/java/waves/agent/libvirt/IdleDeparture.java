@@ -2,12 +2,12 @@ package waves.agent.libvirt;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import waves.agent.hypervisor.Progress;
+import waves.agent.hypervisor.PreCopyProgress;
 import waves.agent.qemu.BlockJobs;
 import waves.agent.qemu.DiskLatches;
 import waves.agent.qemu.FlashWatch;
 import waves.agent.qemu.Idle;
-import waves.agent.qemu.Outgoing;
+import waves.agent.qemu.OutgoingMigration;
 import waves.agent.qemu.Polling;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.RunState;
@@ -20,7 +20,7 @@ import waves.agent.qemu.RunState;
  */
 final class IdleDeparture extends Departure {
   private final QemuCommands qmp;
-  private final Outgoing copy;
+  private final OutgoingMigration copy;
   private final String digestAtStart;
   private volatile boolean stopping;
 
@@ -30,12 +30,12 @@ final class IdleDeparture extends Departure {
     qmp = libvirt.monitor(domain);
     digestAtStart = liveDigest();
     Path socket = attachment.streamSocket();
-    copy = Outgoing.startIdle(qmp, socket, libvirt.usedMemoryBytes(domain));
+    copy = OutgoingMigration.startIdle(qmp, socket, libvirt.usedMemoryBytes(domain));
     var _ = libvirt.connection.ended().thenRun(copy::close);
   }
 
   @Override
-  Outgoing copy() {
+  OutgoingMigration copy() {
     return copy;
   }
 
@@ -44,8 +44,8 @@ final class IdleDeparture extends Departure {
     if (event.equals(FlashWatch.EVENT)) {
       copy.flash.heard();
     } else if (event.equals("RESUME")) {
-      copy.abandon(Outgoing.RESUMED);
-    } else if (event.equals(Outgoing.JOB_EVENT)) {
+      copy.abandon(OutgoingMigration.RESUMED);
+    } else if (event.equals(OutgoingMigration.JOB_EVENT)) {
       copy.yieldToJob();
     } else if (event.equals("RESET") || event.equals("POWERDOWN")) {
       copy.abandon("the guest was reset or told to shut down during its copy");
@@ -53,7 +53,7 @@ final class IdleDeparture extends Departure {
   }
 
   @Override
-  Progress progress() throws IOException {
+  PreCopyProgress progress() throws IOException {
     if (!stopping) {
       offer.requireWanted();
     }
@@ -65,7 +65,7 @@ final class IdleDeparture extends Departure {
     stopping = true;
     copy.stop(() -> {
       requireSameDevices();
-      notes.change(domain.name(), attempt, note -> note.at(Note.Stage.STOPPED));
+      notes.change(domain.name(), attempt, note -> note.at(DomainNote.Stage.STOPPED));
       DiskLatches latches = DiskLatches.close(qmp, latchImage, false);
       if (BlockJobs.obstacle(qmp).orElse(null) instanceof String why) {
         throw new IOException(domain.name() + " cannot move: " + why);

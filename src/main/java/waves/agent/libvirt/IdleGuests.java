@@ -19,7 +19,7 @@ record IdleGuests(Libvirt libvirt, Notes notes) {
     if (state == State.OFF || state == State.CRASHED || state.isUnfinished()) {
       return null;
     }
-    Note note = notes.read(domain.name()).orElse(null);
+    DomainNote note = notes.read(domain.name()).orElse(null);
     if (state != State.RUNNING && isLeftOver(domain, note)) {
       return null;
     }
@@ -31,7 +31,7 @@ record IdleGuests(Libvirt libvirt, Notes notes) {
     } else if (!runState.equals("paused") && !runState.equals("finish-migrate")) {
       return null;
     } else if (note != null && !note.arriving() && note.idle() instanceof Idle beingSent) {
-      return note.stage() == Note.Stage.RUNNING ? beingSent : null;
+      return note.stage() == DomainNote.Stage.RUNNING ? beingSent : null;
     }
     return runState.equals("paused") && libvirt.isPausedByUser(domain) && !Idle.hasGivenUpDisks(qmp)
         ? Idle.PAUSED
@@ -58,10 +58,10 @@ record IdleGuests(Libvirt libvirt, Notes notes) {
   }
 
   /** Whether an attempt keeps the domain stopped, or has ended and left it so. */
-  private boolean isLeftOver(Domain domain, @Nullable Note note) throws IOException {
+  private boolean isLeftOver(Domain domain, @Nullable DomainNote note) throws IOException {
     return note == null
         ? Mark.COPY.read(libvirt, domain).isPresent()
-        : note.stage() != Note.Stage.RUNNING;
+        : note.stage() != DomainNote.Stage.RUNNING;
   }
 
   /** A copy that a move left stopped is an ordinary guest again once somebody has resumed it. */

@@ -55,7 +55,7 @@ record KeptDefinitions(Path lasting, Path runtime) {
   private static Path write(Path root, String vm, long attempt, String xml) throws IOException {
     Path folder =
         Files.createDirectories(
-            root.resolve(FOLDER, attempt + "-" + Description.digest(xml).substring(0, 8)),
+            root.resolve(FOLDER, attempt + "-" + DomainDescription.digest(xml).substring(0, 8)),
             asFileAttribute(fromString("rwx------")));
     Path file = Files.writeString(folder.resolve(encode(vm) + ".xml"), xml);
     for (Path part : List.of(file, folder, root.resolve(FOLDER), root)) {

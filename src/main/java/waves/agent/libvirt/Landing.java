@@ -12,7 +12,7 @@ import waves.agent.storage.Disk;
  */
 record Landing(long attempt, Domain domain, String digest) {
   static Landing of(long attempt, Domain domain, Libvirt libvirt) throws IOException {
-    return new Landing(attempt, domain, new Definitions(libvirt).digest(domain));
+    return new Landing(attempt, domain, new DefinitionMover(libvirt).digest(domain));
   }
 
   /** The edit is checked and fitted like any definition that comes from another host. */
@@ -33,7 +33,7 @@ record Landing(long attempt, Domain domain, String digest) {
       throw new IOException("it names a new image, which may be one that the move has left behind");
     }
     fitting.apply(xml);
-    new Definitions(libvirt).takeEdit(domain, xml, edit.autostart());
+    new DefinitionMover(libvirt).takeEdit(domain, xml, edit.autostart());
     return of(attempt, domain, libvirt);
   }
 

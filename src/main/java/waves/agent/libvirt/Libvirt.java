@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -68,10 +70,12 @@ public final class Libvirt implements Closeable {
 
   record Size(long memoryBytes, int vcpus) {}
 
+  final Path socket;
   final RpcConnection connection;
   private final Duration patience;
 
-  private Libvirt(RpcConnection connection, Duration patience) {
+  private Libvirt(Path socket, RpcConnection connection, Duration patience) {
+    this.socket = socket;
     this.connection = connection;
     this.patience = patience;
   }
@@ -81,7 +85,12 @@ public final class Libvirt implements Closeable {
   }
 
   static Libvirt connect(Path socket, Duration patience) throws IOException {
-    var libvirt = new Libvirt(new RpcConnection(socket), patience);
+    return logIn(socket, SocketChannel.open(UnixDomainSocketAddress.of(socket)), patience);
+  }
+
+  /** Takes over a channel that is connected to {@code socket}. */
+  static Libvirt logIn(Path socket, SocketChannel channel, Duration patience) throws IOException {
+    var libvirt = new Libvirt(socket, new RpcConnection(channel), patience);
     try {
       XdrReader ways = libvirt.call(Procedure.AUTH_LIST, new XdrWriter());
       if (ways.integer() > 0 && ways.integer() == AUTH_POLKIT) {

@@ -33,7 +33,7 @@ record LibvirtFiles(Libvirt libvirt) {
 
   /** Replaces a file with so many bytes, and syncs it. Only its folder's owner can read it. */
   void write(Path file, InputStream content, long bytes) throws IOException {
-    try (RpcConnection.Upload upload = inPoolOf(file, pool -> open(pool, file, bytes))) {
+    try (VolumeUpload upload = inPoolOf(file, pool -> open(pool, file, bytes))) {
       for (long at = 0; at < bytes; at += PIECE_BYTES) {
         int length = (int) Math.min(PIECE_BYTES, bytes - at);
         byte[] piece = content.readNBytes(length);
@@ -45,7 +45,7 @@ record LibvirtFiles(Libvirt libvirt) {
           BootFiles.syncFile(file);
         }
       }
-      libvirt.await(upload.finish());
+      upload.finish();
     }
     if (Files.size(file) != bytes) {
       throw new IOException("libvirt has not written all of " + file);
@@ -69,14 +69,13 @@ record LibvirtFiles(Libvirt libvirt) {
    * An upload does not shorten a file, so a longer one is removed. Any other is written over, since
    * libvirt forgets that a domain is saved if somebody tries to start it while it has no image.
    */
-  private RpcConnection.Upload open(byte[] pool, Path file, long bytes) throws IOException {
+  private VolumeUpload open(byte[] pool, Path file, long bytes) throws IOException {
     if (Files.exists(file) && Files.size(file) > bytes) {
       var _ = remove(pool, file);
     }
     byte[] volume =
         find(pool, file).orElse(null) instanceof byte[] found ? found : create(pool, file, "raw");
-    return libvirt.connection.upload(
-        Procedure.VOLUME_UPLOAD, on(volume).hyper(0).hyper(bytes).integer(0), Libvirt.PATIENCE);
+    return new VolumeUpload(libvirt.socket, volume, bytes);
   }
 
   private Optional<byte[]> find(byte[] pool, Path file) throws IOException {
@@ -136,7 +135,7 @@ record LibvirtFiles(Libvirt libvirt) {
       }
       String xml =
           "<pool type='dir'><name>%s</name><target><path>%s</path></target></pool>"
-              .formatted(POOL + Description.digest(path).substring(0, 12), escaped(path));
+              .formatted(POOL + DomainDescription.digest(path).substring(0, 12), escaped(path));
       int flags = Files.exists(folder) ? 0 : MAKE_FOLDER;
       return libvirt
           .call(Procedure.POOL_CREATE, new XdrWriter().string(xml).integer(flags))

@@ -31,14 +31,14 @@ import waves.agent.hypervisor.DrivenGuest;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
+import waves.agent.hypervisor.GuestMonitoring;
+import waves.agent.hypervisor.HostStorage;
 import waves.agent.hypervisor.LateEdits;
-import waves.agent.hypervisor.Monitoring;
 import waves.agent.hypervisor.NetworkCard;
 import waves.agent.hypervisor.OwnerActedException;
 import waves.agent.hypervisor.References;
 import waves.agent.hypervisor.ResumeRefusedException;
 import waves.agent.hypervisor.StopRefusedException;
-import waves.agent.hypervisor.Storage;
 import waves.agent.libvirt.Libvirt.State;
 import waves.agent.qemu.BlockGraph;
 import waves.agent.qemu.DiskRisks;
@@ -49,7 +49,7 @@ import waves.agent.qemu.ImageDescriptions;
 import waves.agent.qemu.MemoryBackend;
 import waves.agent.qemu.MemoryRisks;
 import waves.agent.qemu.OpenImages;
-import waves.agent.qemu.Outgoing;
+import waves.agent.qemu.OutgoingMigration;
 import waves.agent.qemu.Pacing;
 import waves.agent.qemu.PageSample;
 import waves.agent.qemu.Polling;
@@ -72,7 +72,7 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
       String.join(
           "|",
           "STOP|RESUME|RESET|POWERDOWN",
-          Outgoing.JOB_EVENT,
+          OutgoingMigration.JOB_EVENT,
           FlashWatch.EVENT,
           LiveDeparture.CAUSES);
 
@@ -101,7 +101,7 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
 
   private @Nullable Libvirt client;
   private boolean clientUsed;
-  private Description.@Nullable Answer answer;
+  private DomainDescription.@Nullable Answer answer;
   private List<String> destinationsNvram = List.of();
 
   /** No job keeps a resize out while the destination starts. */
@@ -113,7 +113,7 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
   /** The stored definition as it was described, the files that move, and all their names. */
   private volatile String describedXml = "";
 
-  private volatile Snapshots describedSnapshots = Snapshots.NONE;
+  private volatile DomainSnapshots describedSnapshots = DomainSnapshots.NONE;
   private volatile Set<String> copied = Set.of();
   private volatile List<Belonging> carried = List.of();
   private volatile Set<Disk> leftBehind = Set.of();
@@ -170,7 +170,7 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
       jobs.lock();
       try {
         if (custody().startedByOthers().orElse(null) instanceof Domain domain) {
-          new Definitions(client()).noteStarted(domain);
+          new DefinitionMover(client()).noteStarted(domain);
         }
       } finally {
         jobs.unlock();
@@ -210,10 +210,10 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
     try {
       if (arrival instanceof Arrival under
           && under.giveUp()
-          && notes.read(vm).filter(Note::neverRan).orElse(null) instanceof Note note) {
+          && notes.read(vm).filter(DomainNote::neverRan).orElse(null) instanceof DomainNote note) {
         destroy(note.attempt());
         if (client().find(vm).orElse(null) instanceof Domain domain) {
-          new Definitions(client())
+          new DefinitionMover(client())
               .drop(domain, note.attempt(), Ending.TURNED_BACK, keeper(note.attempt()));
         }
       }
@@ -269,7 +269,7 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
     if (state == State.RUNNING) {
       return Guest.State.RUNNING;
     }
-    Note note = notes.read(vm).filter(Note::neverRan).orElse(null);
+    DomainNote note = notes.read(vm).filter(DomainNote::neverRan).orElse(null);
     if (note == null || !custody().owns(domain, note.attempt())) {
       return idleGuests().classify(domain);
     }
@@ -389,7 +389,7 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
     if (domain == null) {
       throw new IOException(vm + " is not here");
     }
-    return Cards.plugged(Xml.parse(client().xml(domain, 0)));
+    return DomainNetworkCards.plugged(Xml.parse(client().xml(domain, 0)));
   }
 
   waves.control.proto.Guest usedParts() throws IOException {
@@ -397,8 +397,9 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
         Xml.parse(client().xml(active() == null ? defined() : requireInService(), 0));
     var used = waves.control.proto.Guest.newBuilder();
     used.setHasLocalState(StateFiles.anyIsLocal(definition, attachment.host(client()).places()));
-    Cards.vlans(definition).ifPresent(used::setVlans);
-    return used.putAllDedicated(Allotment.of(definition).counted(Topology.OWN).amounts()).build();
+    DomainNetworkCards.vlans(definition).ifPresent(used::setVlans);
+    return used.putAllDedicated(Allotment.of(definition).counted(HostTopology.OWN).amounts())
+        .build();
   }
 
   List<Disk> disks() throws IOException {
@@ -415,7 +416,7 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
     return disks;
   }
 
-  Storage.Opened opened() throws IOException {
+  HostStorage.Opened opened() throws IOException {
     Domain domain = defined();
     Element xml = Xml.parse(client().xml(domain, 0));
     List<Disk> disks = disksOf(xml);
@@ -434,11 +435,11 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
     }
     List<String> files = new ArrayList<>(DomainDisks.otherFiles(xml));
     files.addAll(DomainDisks.filesToStart(next));
-    files.addAll(Snapshots.read(client(), domain).writtenFiles());
+    files.addAll(DomainSnapshots.read(client(), domain).writtenFiles());
     if (domain.isActive() && Xml.child(xml, "memoryBacking") != null) {
       files.addAll(memoryPaths(domain));
     }
-    return new Storage.Opened(
+    return new HostStorage.Opened(
         disks.stream().distinct().toList(), files.stream().distinct().toList());
   }
 
@@ -461,7 +462,7 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
   }
 
   @Override
-  public Monitoring.Pages samplePages(int mostBytes) throws IOException {
+  public GuestMonitoring.Pages samplePages(int mostBytes) throws IOException {
     Domain domain = requireInService();
     return PageSample.take(
         client().monitor(domain),
@@ -469,7 +470,7 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
         mostBytes);
   }
 
-  Description describe() throws IOException {
+  DomainDescription describe() throws IOException {
     Domain domain = requireInService();
     // The copy of an agent that has just died lasts until its keeper has looked at the guest.
     awaitEndOfJob(domain);
@@ -492,7 +493,7 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
     requireNone(files.obstacle());
     requireNone(files.undeclared().map(why -> "its source's " + why));
     requireNone(unopenedDisk(domain, carried));
-    Definition stored = new Definitions(client()).read(domain);
+    Definition stored = new DefinitionMover(client()).read(domain);
     describedSnapshots = stored.snapshotsOrNone();
     describedXml = stored.xml();
     List<Relocation.Chain> chains = Relocation.Chain.all(domain, client(), diskMoves.folders);
@@ -506,7 +507,7 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
       attachment.offers.of(vm).requireTaken(vm, /* cold= */ false);
     }
     String offered = attachment.offers.of(vm).xml();
-    return new Description(
+    return new DomainDescription(
         new Phases(client()).dryRun(domain, hasMovableDisks(domain), offered),
         Cpu.of(client(), domain),
         stored.as(offered),
@@ -528,8 +529,9 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
   }
 
   private Optional<String> snapshotObstacle(Domain domain) throws IOException {
-    return Snapshots.exist(client(), domain)
-        ? Snapshots.read(client(), domain).obstacle(attachment.host(client()).places()::isShared)
+    return DomainSnapshots.exist(client(), domain)
+        ? DomainSnapshots.read(client(), domain)
+            .obstacle(attachment.host(client()).places()::isShared)
         : Optional.empty();
   }
 
@@ -636,14 +638,14 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
   }
 
   /** {@code nvram} is what {@link #arrivingNvram} said at the destination. */
-  void accept(Description.Answer given, List<String> nvram) {
+  void accept(DomainDescription.Answer given, List<String> nvram) {
     destinationsNvram = nvram;
     answer = given;
   }
 
   @Override
   public ReadableByteChannel send(long attempt) throws IOException {
-    Description.Answer given = answer;
+    DomainDescription.Answer given = answer;
     answer = null;
     if (given == null || departure != null) {
       throw new IOException("no destination waits for " + vm);
@@ -672,8 +674,8 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
                     ? phases.begin(domain, unshared, offered)
                     : phases.dryRun(domain, unshared, offered))
                 .xml();
-        if (!Description.liveDigest(live).equals(given.digest())
-            || !Snapshots.read(libvirt, domain).equals(describedSnapshots)
+        if (!DomainDescription.liveDigest(live).equals(given.digest())
+            || !DomainSnapshots.read(libvirt, domain).equals(describedSnapshots)
             || (describedSizes != null && !diskSizes(domain).equals(describedSizes))) {
           throw new IOException(vm + " was changed while its destination started");
         }
@@ -788,9 +790,9 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
     }
   }
 
-  Description.Answer prepare(
+  DomainDescription.Answer prepare(
       long attempt,
-      Description description,
+      DomainDescription description,
       Tokens tokens,
       List<OptionRom> roms,
       int multifdChannels)
@@ -803,9 +805,9 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
     }
   }
 
-  private Description.Answer beginArrival(
+  private DomainDescription.Answer beginArrival(
       long attempt,
-      Description description,
+      DomainDescription description,
       Tokens tokens,
       List<OptionRom> roms,
       int multifdChannels)
@@ -842,7 +844,8 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
               reception::keepFlash);
       arrival().bootFiles.requireStorable(vm, diskMoves.waivers);
       reception.requireSameVolumes(attachment.host(libvirt));
-      return new Description.Answer(cookie, Description.liveDigest(description.begun().xml()));
+      return new DomainDescription.Answer(
+          cookie, DomainDescription.liveDigest(description.begun().xml()));
     } finally {
       preparing = false;
     }
@@ -899,7 +902,7 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
     } catch (ForeignCopyException e) {
       throw e;
     } catch (IOException e) {
-      throw !isConnected() && notes.read(vm, attempt).filter(Note::neverRan).isPresent()
+      throw !isConnected() && notes.read(vm, attempt).filter(DomainNote::neverRan).isPresent()
           ? new ResumeRefusedException(String.valueOf(e.getMessage()), e)
           : e;
     }
@@ -915,13 +918,13 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
     if (domain == null) {
       throw new IOException("this host has no copy of " + vm);
     }
-    Note note = notes.read(vm, attempt).orElse(null);
+    DomainNote note = notes.read(vm, attempt).orElse(null);
     boolean arrives = note != null && note.neverRan();
     if (note != null && arrives) {
       finishArrival(domain, note);
     }
     custody().resume(domain, attempt, () -> turnedAt = Instant.now());
-    if (note != null && note.stage() != Note.Stage.RUNNING && note.idle() == null) {
+    if (note != null && note.stage() != DomainNote.Stage.RUNNING && note.idle() == null) {
       attachment.runErrand(() -> GuestClock.catchUp(attachment, domain, note.age()));
     }
     if (arrives) {
@@ -934,7 +937,7 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
   /** If this fails, the settling of the attempt does the same. */
   private void noteNvramWritten(Domain domain) {
     try {
-      new Definitions(client()).noteNvramWritten(domain);
+      new DefinitionMover(client()).noteNvramWritten(domain);
     } catch (IOException e) {
       LOG.debug("the definition of {} stays fenced for now", vm, e);
     }
@@ -956,10 +959,10 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
         && !domain.isActive()
         && notes
             .read(vm, attempt)
-            .map(Note::domain)
+            .map(DomainNote::domain)
             .filter(sent -> sent.uuid().equals(domain.uuid()))
             .isPresent()) {
-      new Definitions(client()).forwardEdit(domain, attempt, courier);
+      new DefinitionMover(client()).forwardEdit(domain, attempt, courier);
     }
   }
 
@@ -983,7 +986,7 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
     Domain domain = ownCopy(attempt);
     if (domain != null && classify(domain, state(domain)).isInService()) {
       Idle idle = idleness(domain);
-      notes.change(vm, attempt, note -> note.at(Note.Stage.PAUSED).keptAs(idle));
+      notes.change(vm, attempt, note -> note.at(DomainNote.Stage.PAUSED).keptAs(idle));
       if (state(domain) == State.RUNNING) {
         client().suspend(domain);
       } else {
@@ -993,7 +996,7 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
   }
 
   /** After this, the copy outlives its agent and its daemon. */
-  private void finishArrival(Domain domain, Note note) throws IOException {
+  private void finishArrival(Domain domain, DomainNote note) throws IOException {
     Arrival under = arrival;
     if (under != null && under.isWhole()) {
       under.bootFiles.requireTpms();
@@ -1033,7 +1036,7 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
       }
       if (domain != null
           && state.isUnfinished()
-          && notes.read(vm, attempt).filter(Note::neverRan).isPresent()) {
+          && notes.read(vm, attempt).filter(DomainNote::neverRan).isPresent()) {
         if (arrival != null) {
           new Phases(client()).cancelArrival(vm);
         } else {
@@ -1073,8 +1076,9 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
       }
       if ((ending == Ending.LEFT || ending == Ending.TURNED_BACK)
           && dropped != attempt
-          && notes.read(vm, attempt).orElse(null) instanceof Note note
-          && note.stage() != Note.Stage.UNRUN // An unfinished copy leaves the owners as they are.
+          && notes.read(vm, attempt).orElse(null) instanceof DomainNote note
+          && note.stage()
+              != DomainNote.Stage.UNRUN // An unfinished copy leaves the owners as they are.
           && active() == null) {
         attachment.ownership.restoreAfter(note, client());
       }
@@ -1092,7 +1096,7 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
    * Nobody can have started the guest from the attempt's definition if its copy lived until this
    * agent dropped it, or if this agent has heard all its events. Any other definition is kept.
    */
-  private Definitions.Keeper keeper(long attempt) {
+  private DefinitionMover.Keeper keeper(long attempt) {
     return dropped == attempt || neverResumedIn == attempt
         ? (_, _, _) -> {}
         : attachment.keptDefinitions::keep;
@@ -1112,9 +1116,9 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
   void withholdAutostart(long attempt) throws IOException {
     jobs.lock();
     try {
-      var definitions = new Definitions(client());
+      var definitions = new DefinitionMover(client());
       if (active() instanceof Domain domain
-          && definitions.label(domain).orElse(null) instanceof Definitions.Label label
+          && definitions.label(domain).orElse(null) instanceof DefinitionMover.Label label
           && label.isOf(attempt)
           && label.owesAutostart()) {
         definitions.withhold(domain, attempt, label.owed());
@@ -1173,8 +1177,8 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
     }
   }
 
-  private Custody custody() throws IOException {
-    return new Custody(vm, client(), notes, attachment.ownership);
+  private DomainCustody custody() throws IOException {
+    return new DomainCustody(vm, client(), notes, attachment.ownership);
   }
 
   private void requireNone(Optional<String> obstacle) throws IOException {

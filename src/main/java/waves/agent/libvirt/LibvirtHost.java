@@ -29,7 +29,7 @@ import waves.agent.disk.QemuDiskMoves;
 import waves.agent.disk.QemuReferences;
 import waves.agent.disk.StoredDrive;
 import waves.agent.hypervisor.Autostarts;
-import waves.agent.hypervisor.Bookings;
+import waves.agent.hypervisor.BookedMoves;
 import waves.agent.hypervisor.Compatibility;
 import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.DrivenHost;
@@ -40,14 +40,14 @@ import waves.agent.hypervisor.GuestDefinitions;
 import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.HostParts;
+import waves.agent.hypervisor.HostStorage;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.Leftovers;
-import waves.agent.hypervisor.Progress;
+import waves.agent.hypervisor.PreCopyProgress;
 import waves.agent.hypervisor.References;
 import waves.agent.hypervisor.ShutOffGuests;
-import waves.agent.hypervisor.Storage;
-import waves.agent.libvirt.Definitions.Label;
-import waves.agent.libvirt.Definitions.Origin;
+import waves.agent.libvirt.DefinitionMover.Label;
+import waves.agent.libvirt.DefinitionMover.Origin;
 import waves.agent.qemu.ImageDescriptions;
 import waves.agent.qemu.Multifd;
 import waves.agent.qemu.Postscript;
@@ -70,11 +70,11 @@ import waves.site.Json;
  * The domains of one libvirt daemon. Those that are only defined are its {@link ShutOffMover}'s.
  */
 final class LibvirtHost extends DrivenHost
-    implements Bookings,
+    implements BookedMoves,
         HostParts,
         GuestDefinitions,
         Compatibility,
-        Storage,
+        HostStorage,
         Handshake,
         Autostarts,
         DomainMover,
@@ -121,8 +121,8 @@ final class LibvirtHost extends DrivenHost
         qemu.vm().ifPresent(vm -> host.of(vm).catchUp(qemu));
       }
       attachment.onDaemonDeath(() -> host.guests.values().forEach(LibvirtGuest::daemonDied));
-      for (Note note : attachment.notes.all()) {
-        if (note.stage() == Note.Stage.SUSPENDED) {
+      for (DomainNote note : attachment.notes.all()) {
+        if (note.stage() == DomainNote.Stage.SUSPENDED) {
           Thread.startVirtualThread(() -> host.of(note.vm()).suspendAgain(note.attempt()));
         }
       }
@@ -259,7 +259,7 @@ final class LibvirtHost extends DrivenHost
   @Override
   public CpuAnswer claims() throws IOException {
     try (Libvirt libvirt = attachment.connect()) {
-      return Claims.of(
+      return ExclusiveClaims.of(
           attachment.host(libvirt), attachment.stateFiles.definitionsOfOthers("", libvirt, false));
     }
   }
@@ -321,7 +321,7 @@ final class LibvirtHost extends DrivenHost
 
   @Override
   public Dedicated offered() throws IOException {
-    return Topology.OWN.offered();
+    return HostTopology.OWN.offered();
   }
 
   @Override
@@ -362,7 +362,7 @@ final class LibvirtHost extends DrivenHost
 
   @Override
   public byte[] describe(String vm, int sideChannels) throws IOException {
-    Description description = of(vm).describe();
+    DomainDescription description = of(vm).describe();
     List<String> postscript = new ArrayList<>(List.of(Tokens.OFFER));
     postscript.addAll(of(vm).offerMultifd(sideChannels));
     for (OptionRom rom : of(vm).optionRoms()) {
@@ -373,11 +373,11 @@ final class LibvirtHost extends DrivenHost
 
   @Override
   public byte[] prepare(String vm, long attempt, byte[] description) throws IOException {
-    Description read = Json.MAPPER.readValue(description, Description.class);
+    DomainDescription read = Json.MAPPER.readValue(description, DomainDescription.class);
     List<String> told = Postscript.of(description);
     var tokens = new Tokens(attachment.volumes, told);
     int channels = Multifd.channelsIn(told);
-    Description.Answer answer =
+    DomainDescription.Answer answer =
         of(vm).prepare(attempt, read, tokens, OptionRom.from(told), channels);
     List<String> postscript = new ArrayList<>(of(vm).arrivingNvram());
     postscript.addAll(tokens.inHandshake());
@@ -392,7 +392,7 @@ final class LibvirtHost extends DrivenHost
     of(vm).pacing.multifd.accept(postscript);
     of(vm)
         .accept(
-            Json.MAPPER.readValue(answer, Description.Answer.class),
+            Json.MAPPER.readValue(answer, DomainDescription.Answer.class),
             postscript.stream()
                 .filter(text -> !Tokens.isToken(text) && !Multifd.isInHandshake(text))
                 .toList());
@@ -408,7 +408,7 @@ final class LibvirtHost extends DrivenHost
   }
 
   @Override
-  public Progress progress(String vm) throws IOException {
+  public PreCopyProgress progress(String vm) throws IOException {
     return of(vm).departure().progress();
   }
 
@@ -431,7 +431,7 @@ final class LibvirtHost extends DrivenHost
   @Override
   public boolean neverResumed(String vm, long attempt) throws IOException {
     attachment.require();
-    return attachment.notes.read(vm, attempt).filter(Note::neverRan).isPresent();
+    return attachment.notes.read(vm, attempt).filter(DomainNote::neverRan).isPresent();
   }
 
   /** Only those that may have run here, since no other can have landed. */
@@ -439,7 +439,7 @@ final class LibvirtHost extends DrivenHost
   public Map<String, Long> unsettledArrivals() throws IOException {
     Map<String, Long> arrivals = new TreeMap<>();
     labels(Label::resumed).forEach((vm, label) -> arrivals.put(vm, label.attempt()));
-    for (Note note : attachment.notes.all()) {
+    for (DomainNote note : attachment.notes.all()) {
       if (note.arriving() && !note.neverRan()) {
         arrivals.put(note.vm(), note.attempt());
       }
@@ -487,7 +487,7 @@ final class LibvirtHost extends DrivenHost
 
   private Map<String, Label> labels(Predicate<Label> wanted) throws IOException {
     Map<String, Label> labels = new TreeMap<>();
-    var definitions = new Definitions(attachment.daemon);
+    var definitions = new DefinitionMover(attachment.daemon);
     for (Domain domain : attachment.daemon.stored()) {
       try {
         definitions
@@ -504,11 +504,11 @@ final class LibvirtHost extends DrivenHost
   @Override
   public List<Class<?>> jsonTypes() {
     return List.of(
-        Description.class,
-        Description.Answer.class,
+        DomainDescription.class,
+        DomainDescription.Answer.class,
         Definition.class,
-        Definitions.Label.class,
-        Note.class);
+        DefinitionMover.Label.class,
+        DomainNote.class);
   }
 
   @Override
@@ -561,7 +561,7 @@ final class LibvirtHost extends DrivenHost
   private static Stream<Disk> filesOfSnapshots(String vm, Libvirt libvirt) throws IOException {
     try {
       return libvirt.find(vm).orElse(null) instanceof Domain domain
-          ? Snapshots.read(libvirt, domain).writtenFiles().stream()
+          ? DomainSnapshots.read(libvirt, domain).writtenFiles().stream()
               .map(path -> Disk.file(path, false))
           : Stream.empty();
     } catch (Refused goneMeanwhile) {
@@ -626,7 +626,7 @@ final class LibvirtHost extends DrivenHost
 
   @Override
   public Path diskSocket(String vm) {
-    return attachment.streamSocket().resolveSibling(Description.digest(vm).substring(0, 16));
+    return attachment.streamSocket().resolveSibling(DomainDescription.digest(vm).substring(0, 16));
   }
 
   @Override

@@ -9,12 +9,12 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import waves.agent.hypervisor.Progress;
+import waves.agent.hypervisor.PreCopyProgress;
 import waves.agent.libvirt.Libvirt.State;
 import waves.agent.qemu.Capabilities;
 import waves.agent.qemu.DiskLatches;
 import waves.agent.qemu.FlashWatch;
-import waves.agent.qemu.Outgoing;
+import waves.agent.qemu.OutgoingMigration;
 import waves.agent.qemu.Pacing;
 import waves.agent.qemu.Polling;
 import waves.agent.qemu.RunState;
@@ -33,7 +33,7 @@ final class LiveDeparture extends Departure {
   /** The events with which QEMU says why it is about to stop a guest. */
   static final String CAUSES = "GUEST_PANICKED|SHUTDOWN|SUSPEND|BLOCK_IO_ERROR|WATCHDOG";
 
-  private final Outgoing copy;
+  private final OutgoingMigration copy;
   private final StalledReboot reboot;
   private final StreamKeeper keeper;
 
@@ -67,18 +67,18 @@ final class LiveDeparture extends Departure {
       Pacing pacing)
       throws IOException {
     super(libvirt, domain, attempt, attachment);
-    unguardedDigest = isBegun ? null : Description.liveDigest(xml);
+    unguardedDigest = isBegun ? null : DomainDescription.liveDigest(xml);
     preservesCrash = Xml.text(Xml.parse(xml), "on_crash").equals("preserve");
 
     reboot = new StalledReboot(libvirt, domain);
     Path socket = attachment.streamSocket();
     Watchdog watchdog = attachment.watchdog(domain.name());
     var launch =
-        new Outgoing.Launch() {
+        new OutgoingMigration.Launch() {
           @Override
           public void begin(boolean mayThrottle) throws IOException {
             // A libvirt that does not know the hold leaves it as it is, and any other turns it on.
-            Capabilities.add(libvirt.monitor(domain), Outgoing.HOLD);
+            Capabilities.add(libvirt.monitor(domain), OutgoingMigration.HOLD);
             var _ =
                 new Phases(libvirt)
                     .perform(domain, cookie, socket, mayThrottle, isBegun, multifdChannels())
@@ -100,7 +100,9 @@ final class LiveDeparture extends Departure {
         };
     rehearse();
     long memoryBytes = libvirt.usedMemoryBytes(domain);
-    copy = Outgoing.start(libvirt.monitor(domain), socket, launch, pacing, memoryBytes, watchdog);
+    copy =
+        OutgoingMigration.start(
+            libvirt.monitor(domain), socket, launch, pacing, memoryBytes, watchdog);
     keeper = attachment.keep(copy, domain.name());
     copy.whenClosed(() -> keeper.end(mayBeSuspended()));
     // QEMU would go on sending, throttled perhaps, for a daemon that has died.
@@ -109,7 +111,7 @@ final class LiveDeparture extends Departure {
 
   /** Reads what its switchover will. The first time, that takes longer than a pause can spare. */
   private void rehearse() throws IOException {
-    var definitions = new Definitions(libvirt);
+    var definitions = new DefinitionMover(libvirt);
     var _ = notes.read(domain.name());
     var _ = definitions.label(domain);
     var _ = Json.MAPPER.writeValueAsBytes(definitions.read(domain));
@@ -142,7 +144,7 @@ final class LiveDeparture extends Departure {
   @Override
   void noteSuspension() throws IOException {
     if (suspended) {
-      notes.change(domain.name(), attempt, note -> note.at(Note.Stage.SUSPENDED));
+      notes.change(domain.name(), attempt, note -> note.at(DomainNote.Stage.SUSPENDED));
     }
   }
 
@@ -155,7 +157,7 @@ final class LiveDeparture extends Departure {
   }
 
   @Override
-  Progress progress() throws IOException {
+  PreCopyProgress progress() throws IOException {
     if (!stopped) {
       requireRunning();
       offer.requireWanted();
@@ -197,12 +199,12 @@ final class LiveDeparture extends Departure {
   }
 
   private void suspend() throws IOException {
-    notes.change(domain.name(), attempt, note -> note.at(Note.Stage.STOPPED));
+    notes.change(domain.name(), attempt, note -> note.at(DomainNote.Stage.STOPPED));
     stopped = true;
     libvirt.suspend(domain);
     State state = libvirt.state(domain);
     if (state == State.PAUSED && performed.isDone()) { // The job had just failed.
-      notes.change(domain.name(), attempt, note -> note.at(Note.Stage.PAUSED));
+      notes.change(domain.name(), attempt, note -> note.at(DomainNote.Stage.PAUSED));
     }
     if (state != State.MIGRATING) {
       throw new IOException("the guest, or its copy, had already come to a stop");
@@ -238,7 +240,7 @@ final class LiveDeparture extends Departure {
   }
 
   @Override
-  Outgoing copy() {
+  OutgoingMigration copy() {
     return copy;
   }
 

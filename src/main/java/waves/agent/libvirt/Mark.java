@@ -12,7 +12,7 @@ import org.w3c.dom.Element;
 enum Mark {
   /** In the live domain, so it ends with that QEMU. It names the attempt that the copy is of. */
   COPY("urn:waves:copy", 1),
-  /** In the stored definition, so it outlives a reboot. See {@link Definitions}. */
+  /** In the stored definition, so it outlives a reboot. See {@link DefinitionMover}. */
   MOVE("urn:waves:move", 2),
   /** In a source's stored definition. See {@link NvramFiles#expectDeparture}. */
   NVRAM("urn:waves:nvram", 2),

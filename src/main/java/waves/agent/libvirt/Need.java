@@ -26,6 +26,7 @@ import waves.agent.storage.Volumes;
   @Type(KvmFeature.class),
   @Type(NoNewerCpu.class),
   @Type(SameDiskFolder.class),
+  @Type(CardOffload.class),
   @Type(SameNovaPool.class)
 })
 sealed interface Need
@@ -39,16 +40,17 @@ sealed interface Need
         KvmFeature,
         NoNewerCpu,
         SameDiskFolder,
+        CardOffload,
         SameNovaPool {
   /** The host that is asked. */
   record Host(
       Libvirt libvirt,
       Allotments allotments,
-      Places places,
+      AllowedPaths places,
       Volumes volumes,
       Folders diskFolders,
       Abilities abilities,
-      Offers offers) {}
+      HostOffers offers) {}
 
   /** For people, as in "the bridge br7". */
   String words();

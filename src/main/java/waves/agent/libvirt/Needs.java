@@ -99,7 +99,7 @@ record Needs(Need.Host source, Domain domain, List<Belonging> carried) {
     for (Element definition : definitions) {
       var _ = check.admit(Xml.print(definition));
     }
-    for (Element record : Snapshots.read(source.libvirt(), domain).parsed()) {
+    for (Element record : DomainSnapshots.read(source.libvirt(), domain).parsed()) {
       var _ = check.admitSnapshot(Xml.print(withoutCarried(record)));
     }
     needs.addAll(Resource.of(definitions.getFirst()));
@@ -121,6 +121,7 @@ record Needs(Need.Host source, Domain domain, List<Belonging> carried) {
         && !libvirt.hasJob(domain)) { // A question to QEMU could lengthen a migration's downtime.
       needs.addAll(Firmware.of(live, libvirt.monitor(domain)));
       KvmFeature.addressWidth(live, libvirt.monitor(domain)).ifPresent(needs::add);
+      needs.addAll(CardOffload.of(live, libvirt.monitor(domain)));
     }
     return needs;
   }
@@ -140,7 +141,7 @@ record Needs(Need.Host source, Domain domain, List<Belonging> carried) {
   /** What only its snapshots name, or only the headers of the images that go with it. */
   private Set<Need> ofStayingImages(Set<Disk> leftBehind) throws IOException {
     Set<Disk> images = new LinkedHashSet<>();
-    for (Element record : Snapshots.read(source.libvirt(), domain).parsed()) {
+    for (Element record : DomainSnapshots.read(source.libvirt(), domain).parsed()) {
       FileReference.all(record).forEach(reference -> images.add(reference.file()));
     }
     carried.stream()

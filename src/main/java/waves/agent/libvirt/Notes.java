@@ -17,14 +17,14 @@ import waves.agent.storage.Machine;
 import waves.site.Json;
 
 /**
- * A host's {@link Note}s, one for each VM. A power cut can undo a change to one, so they count only
- * until the machine reboots.
+ * A host's {@link DomainNote}s, one for each VM. A power cut can undo a change to one, so they
+ * count only until the machine reboots.
  */
 final class Notes {
   private static final Logger LOG = LoggerFactory.getLogger(Notes.class);
 
   /** It is made ahead, since the first note may be read while its guest is stopped. */
-  private static final ObjectReader NOTE = Json.MAPPER.readerFor(Note.class);
+  private static final ObjectReader NOTE = Json.MAPPER.readerFor(DomainNote.class);
 
   private final Path folder;
   private final String boot;
@@ -36,19 +36,19 @@ final class Notes {
 
   /** One of a VM's files, whose name is short however long the VM's is. */
   Path file(String vm, String kind) {
-    return folder.resolve(Description.digest(vm) + "." + kind);
+    return folder.resolve(DomainDescription.digest(vm) + "." + kind);
   }
 
-  Optional<Note> read(String vm) throws IOException {
+  Optional<DomainNote> read(String vm) throws IOException {
     return read(file(vm, boot));
   }
 
-  Optional<Note> read(String vm, long attempt) throws IOException {
+  Optional<DomainNote> read(String vm, long attempt) throws IOException {
     return read(vm).filter(note -> note.attempt() == attempt);
   }
 
-  List<Note> all() throws IOException {
-    List<Note> notes = new ArrayList<>();
+  List<DomainNote> all() throws IOException {
+    List<DomainNote> notes = new ArrayList<>();
     try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*." + boot)) {
       for (Path file : files) {
         read(file).ifPresent(notes::add);
@@ -57,7 +57,7 @@ final class Notes {
     return notes;
   }
 
-  synchronized void write(Note note) throws IOException {
+  synchronized void write(DomainNote note) throws IOException {
     try {
       Json.write(file(note.vm(), boot), note);
     } catch (IOException e) {
@@ -67,15 +67,16 @@ final class Notes {
   }
 
   /** Does nothing if the attempt has no note. */
-  synchronized void change(String vm, long attempt, UnaryOperator<Note> change) throws IOException {
-    Optional<Note> note = read(vm, attempt);
+  synchronized void change(String vm, long attempt, UnaryOperator<DomainNote> change)
+      throws IOException {
+    Optional<DomainNote> note = read(vm, attempt);
     if (note.isPresent()) {
       write(change.apply(note.get()));
     }
   }
 
   synchronized void rewrite(String vm) throws IOException {
-    if (read(vm).orElse(null) instanceof Note note) {
+    if (read(vm).orElse(null) instanceof DomainNote note) {
       write(note);
     }
   }
@@ -96,11 +97,11 @@ final class Notes {
       String[] words = Files.readString(earlier.file(vm, "unrun")).strip().split(" ");
       if (words.length == 2 && words[1].equals(boot)) {
         write(
-            new Note(
+            new DomainNote(
                 vm,
                 Long.parseLong(words[0]),
                 true,
-                Note.Stage.UNRUN,
+                DomainNote.Stage.UNRUN,
                 null,
                 Autostart.OFF,
                 null,
@@ -121,7 +122,7 @@ final class Notes {
     try {
       String xml = Files.readString(file);
       Domain domain = libvirt.find(vm).filter(Domain::isActive).orElse(null);
-      var definitions = new Definitions(libvirt);
+      var definitions = new DefinitionMover(libvirt);
       if (domain != null
           && domain.uuid().equals(Xml.uuid(Xml.parse(xml)))
           && definitions.read(domain).xml().isEmpty()) {
@@ -133,7 +134,7 @@ final class Notes {
     }
   }
 
-  private static Optional<Note> read(Path file) throws IOException {
+  private static Optional<DomainNote> read(Path file) throws IOException {
     try {
       return Optional.of(NOTE.readValue(Files.readAllBytes(file)));
     } catch (NoSuchFileException none) {

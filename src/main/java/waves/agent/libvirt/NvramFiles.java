@@ -14,7 +14,7 @@ import waves.agent.disk.BootFiles;
 import waves.agent.disk.Folders;
 import waves.agent.disk.ImageLocks;
 import waves.agent.disk.Nvram;
-import waves.agent.libvirt.Definitions.Label;
+import waves.agent.libvirt.DefinitionMover.Label;
 import waves.agent.reference.ImageChain.Image;
 import waves.agent.storage.Mounts;
 import waves.agent.storage.RealPath;
@@ -44,11 +44,11 @@ record NvramFiles(Notes notes, StateFiles stateFiles, Path lasting) {
   }
 
   /** The identity of a domain's NVRAM if that is on this host's own storage, or else nothing. */
-  static List<String> ifLocal(Element domain, Places places) throws IOException {
+  static List<String> ifLocal(Element domain, AllowedPaths places) throws IOException {
     return ifLocal(DomainDisks.nvram(domain).name(), places);
   }
 
-  private static List<String> ifLocal(String file, Places places) throws IOException {
+  private static List<String> ifLocal(String file, AllowedPaths places) throws IOException {
     return Mounts.OWN.isLocal(file) && !places.isShared(file)
         ? List.of(RealPath.of(file).identity())
         : List.of();
@@ -195,7 +195,7 @@ record NvramFiles(Notes notes, StateFiles stateFiles, Path lasting) {
    */
   void finishArrival(Domain domain, Libvirt libvirt) throws IOException {
     if (domain.isActive()
-        || !(new Definitions(libvirt).label(domain).map(Label::flash).orElse(null)
+        || !(new DefinitionMover(libvirt).label(domain).map(Label::flash).orElse(null)
             instanceof String flash)) {
       return;
     }
@@ -214,7 +214,7 @@ record NvramFiles(Notes notes, StateFiles stateFiles, Path lasting) {
       }
       LOG.info("wrote the NVRAM of a guest that was lost as it landed vm={}", domain.name());
     }
-    new Definitions(libvirt).noteNvramWritten(domain);
+    new DefinitionMover(libvirt).noteNvramWritten(domain);
   }
 
   /**
@@ -224,7 +224,7 @@ record NvramFiles(Notes notes, StateFiles stateFiles, Path lasting) {
    * @param scratch a path that QEMU can read
    */
   void writePaused(Domain domain, Libvirt libvirt, Path scratch) throws IOException {
-    if (new Definitions(libvirt).label(domain).map(Label::flash).orElse(null)
+    if (new DefinitionMover(libvirt).label(domain).map(Label::flash).orElse(null)
         instanceof String flash) {
       Nvram nvram =
           Nvram.unpack(

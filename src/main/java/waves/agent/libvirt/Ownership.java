@@ -79,7 +79,7 @@ record Ownership(Attachment attachment) {
   }
 
   /** For a copy that has died, while the guest runs elsewhere. */
-  void restoreAfter(Note note, Libvirt libvirt) throws IOException {
+  void restoreAfter(DomainNote note, Libvirt libvirt) throws IOException {
     if (note.files() instanceof Taken taken) {
       take(note.vm(), taken, libvirt, Ownership::isRoots);
     } else if (libvirt.find(note.vm()).orElse(null) instanceof Domain dead) {

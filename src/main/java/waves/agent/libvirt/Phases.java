@@ -39,7 +39,7 @@ record Phases(Libvirt libvirt) {
    * @param offered the definition that the destination is to have instead, or empty
    */
   Begun dryRun(Domain domain, boolean unshared, String offered) throws IOException {
-    return offered.isEmpty() && Snapshots.exist(libvirt, domain)
+    return offered.isEmpty() && DomainSnapshots.exist(libvirt, domain)
         ? new UnbegunMigration(libvirt, domain).describe()
         : begin(domain, LIVE | (unshared ? UNSAFE : 0), offered);
   }
@@ -185,7 +185,8 @@ record Phases(Libvirt libvirt) {
   /** Kills a stopped copy of a guest that runs elsewhere, in the way that its files make safe. */
   void discard(Domain domain, SharedFiles files) throws IOException {
     if (files.haveLock()) {
-      Snapshots.forget(libvirt, domain); // They are with the guest, and Begin would refuse them.
+      DomainSnapshots.forget(
+          libvirt, domain); // They are with the guest, and Begin would refuse them.
       var _ = begin(domain, JOB | OFFLINE | PERSIST_DESTINATION, ""); // So it asks QEMU nothing.
       libvirt.call(Procedure.CONFIRM, confirmation(domain, JOB, false));
     } else {

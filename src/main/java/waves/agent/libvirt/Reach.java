@@ -23,7 +23,7 @@ record Reach(String what, String line, boolean shareable, List<String> within) i
   }
 
   /** Why a host refuses it, if it does. */
-  Optional<String> objection(Places places, String whose) {
+  Optional<String> objection(AllowedPaths places, String whose) {
     return within.stream().anyMatch(places::allowsPart) || (shareable && places.admits(line))
         ? Optional.empty()
         : Optional.of(

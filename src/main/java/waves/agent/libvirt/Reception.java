@@ -19,7 +19,7 @@ import waves.agent.disk.Nvram;
 import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.hypervisor.HostFailedException;
 import waves.agent.hypervisor.References;
-import waves.agent.libvirt.Definitions.Origin;
+import waves.agent.libvirt.DefinitionMover.Origin;
 import waves.agent.qemu.QemuProcess;
 import waves.agent.storage.Disk;
 import waves.agent.storage.Tokens;
@@ -42,8 +42,8 @@ final class Reception {
   final Libvirt libvirt;
   private final Notes notes;
   private final DefinitionCheck check;
-  private final Definitions definitions;
-  private final Description description;
+  private final DefinitionMover definitions;
+  private final DomainDescription description;
   private final Tokens tokens;
   final Element live;
   private final Path storedIn;
@@ -60,7 +60,7 @@ final class Reception {
   Reception(
       String vm,
       long attempt,
-      Description description,
+      DomainDescription description,
       Tokens tokens,
       List<MovedDisk> copies,
       Libvirt libvirt,
@@ -73,11 +73,11 @@ final class Reception {
     this.libvirt = libvirt;
     notes = attachment.notes;
     nvramFiles = attachment.nvramFiles;
-    storedIn = Places.root(attachment.folder).resolve("etc/libvirt/qemu");
-    snapshotsIn = Places.root(attachment.folder).resolve("var/lib/libvirt/qemu/snapshot");
+    storedIn = AllowedPaths.root(attachment.folder).resolve("etc/libvirt/qemu");
+    snapshotsIn = AllowedPaths.root(attachment.folder).resolve("var/lib/libvirt/qemu/snapshot");
     Need.Host host = attachment.host(libvirt);
     check = new DefinitionCheck(vm, host.places(), libvirt::pool);
-    definitions = new Definitions(libvirt);
+    definitions = new DefinitionMover(libvirt);
     Definition definition = description.definition();
     List<Need> known = description.needs();
     if (definition == null || known == null) {
@@ -120,11 +120,11 @@ final class Reception {
   /** Starts a QEMU that listens there, and returns Prepare's cookie. */
   byte[] prepare(Path socket, List<OptionRom> roms, int multifdChannels) throws IOException {
     notes.write(
-        new Note(
+        new DomainNote(
             vm,
             attempt,
             true,
-            Note.Stage.UNRUN,
+            DomainNote.Stage.UNRUN,
             expected,
             Autostart.OFF,
             null,
@@ -158,7 +158,7 @@ final class Reception {
   /** Stores the checkpoints and snapshots. libvirt syncs each record, but not its folder. */
   void storeRecords() throws IOException {
     new Checkpoints(libvirt).store(expected, described.checkpoints());
-    if (described.snapshots() instanceof Snapshots snapshots) {
+    if (described.snapshots() instanceof DomainSnapshots snapshots) {
       snapshots.store(libvirt, expected, this::admitSnapshot);
       BootFiles.syncFolder(snapshotsIn.resolve(vm));
       BootFiles.syncFolder(snapshotsIn);
@@ -167,7 +167,7 @@ final class Reception {
 
   private Element admitSnapshot(String record) throws IOException {
     Element snapshot = relocation.admitSnapshot(record, check);
-    for (Element definition : Snapshots.definitionsOf(snapshot)) {
+    for (Element definition : DomainSnapshots.definitionsOf(snapshot)) {
       fitting.apply(definition);
     }
     return snapshot;
@@ -310,7 +310,7 @@ final class Reception {
         found ? Origin.FOUND : definition.xml().isEmpty() ? Origin.STAND_IN : Origin.BROUGHT;
     definitions.store(
         admit(definition.xml()),
-        new Definitions.Label(attempt, origin, definition.autostart(), "", false, flash));
+        new DefinitionMover.Label(attempt, origin, definition.autostart(), "", false, flash));
     if (flash != null) {
       BootFiles.syncFolder(storedIn);
     }
@@ -343,8 +343,9 @@ final class Reception {
           "this host has a saved image of %s, whose old memory its next start would restore: run"
                   .formatted(vm)
               + " `virsh managedsave-remove` here");
-    } else if (described.snapshots() instanceof Snapshots coming
-        && Snapshots.read(libvirt, present).anyNotIn(coming).orElse(null) instanceof String name) {
+    } else if (described.snapshots() instanceof DomainSnapshots coming
+        && DomainSnapshots.read(libvirt, present).anyNotIn(coming).orElse(null)
+            instanceof String name) {
       throw new GuestRefusedException(
           "this host has a snapshot %s of %s that its source has not: run `virsh snapshot-delete --metadata` here"
               .formatted(name, vm));

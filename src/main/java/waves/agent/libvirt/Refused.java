@@ -14,15 +14,23 @@ final class Refused extends IOException {
   static final int OPERATION_INVALID = 55;
   static final int TIMED_OUT = 68;
   static final int NO_METADATA = 80;
+  static final int UNSAFE_MIGRATION = 81;
 
   private static final long serialVersionUID = 1;
   private static final int MOST_CHARS = 600;
 
   final int code;
 
-  private Refused(int code, String words) {
-    super("libvirt says \"%s\"".formatted(words));
+  Refused(int code, String words) {
+    super("libvirt says \"%s\"%s".formatted(words, hint(code, words)));
     this.code = code;
+  }
+
+  /** libvirt objects to a local disk only if the agent has not offered to copy it. */
+  private static String hint(int code, String words) {
+    return code == UNSAFE_MIGRATION && words.contains("without shared storage")
+        ? " (a local disk moves only from the agent's disk folder, which `waves join --disks` sets)"
+        : "";
   }
 
   /** As libvirt would refuse a call that the agent makes in its place. */

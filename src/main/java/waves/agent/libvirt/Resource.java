@@ -79,7 +79,7 @@ record Resource(Kind kind, String name) implements Need {
     all.removeIf(resource ->
         resource.name.isEmpty()
             || (resource.kind == Kind.CPUS
-                && ownCpus.containsAll(Topology.numbers(resource.name))));
+                && ownCpus.containsAll(HostTopology.numbers(resource.name))));
     return all;
   }
 
@@ -115,8 +115,8 @@ record Resource(Kind kind, String name) implements Need {
       case FILE -> !name.startsWith("/") || !Files.notExists(RealPath.parse(name));
 
       case TPM -> emulatesTpm(libvirt);
-      case CPUS -> !Collections.disjoint(Topology.numbers(name), Topology.OWN.cpus());
-      case NODES -> !Collections.disjoint(Topology.numbers(name), Topology.OWN.nodes());
+      case CPUS -> !Collections.disjoint(HostTopology.numbers(name), HostTopology.OWN.cpus());
+      case NODES -> !Collections.disjoint(HostTopology.numbers(name), HostTopology.OWN.nodes());
     };
   }
 

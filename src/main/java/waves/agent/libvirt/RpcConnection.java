@@ -5,16 +5,15 @@ import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.net.UnixDomainSocketAddress;
 import java.nio.channels.Channels;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.SocketChannel;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import waves.net.SecureSocket;
@@ -34,8 +33,8 @@ final class RpcConnection implements Closeable {
     void heard(Packet event) throws IOException;
   }
 
-  RpcConnection(Path path) throws IOException {
-    socket = SocketChannel.open(UnixDomainSocketAddress.of(path));
+  RpcConnection(SocketChannel socket) {
+    this.socket = socket;
     Thread.startVirtualThread(this::listen);
   }
 
@@ -65,6 +64,11 @@ final class RpcConnection implements Closeable {
       return end;
     }
 
+    /** Whether libvirt has said that it has finished the upload, or given it up. */
+    boolean isAnswered() {
+      return end.state() == Future.State.SUCCESS;
+    }
+
     private void send(int status, byte[] body) throws IOException {
       synchronized (RpcConnection.this) {
         new Packet(call.program(), call.procedure(), Packet.STREAM, call.serial(), status, body)
@@ -72,10 +76,7 @@ final class RpcConnection implements Closeable {
       }
     }
 
-    /**
-     * Waits until libvirt has given the upload up. Its daemon deadlocks if a client disconnects
-     * while packets of a stream are still queued. See journal/bugs/upload-deadlocks-libvirt.md.
-     */
+    /** Waits until libvirt has given the upload up, so that no packet of it is still queued. */
     @Override
     public void close() throws IOException {
       if (!end.isDone() && isOpen()) {

@@ -27,7 +27,7 @@ record SameNovaPool(String fsid, String pool) implements Need {
   private static final String UPGRADE = "upgrade waves-nova there, and restart nova-compute";
 
   /** Cinder's volumes give no need, since their addresses come from Cinder on every host. */
-  static Optional<Need> of(Element domain, Offers offers) throws IOException {
+  static Optional<Need> of(Element domain, HostOffers offers) throws IOException {
     String ofInstance = "/" + Xml.text(domain, "uuid") + "_disk";
     return Offer.isNeededFor(domain)
             && DomainDisks.of(domain).stream()
@@ -41,7 +41,7 @@ record SameNovaPool(String fsid, String pool) implements Need {
    * Why this host cannot take a guest whose instance disks are files. The destination judges that
    * by itself, so that the sources of earlier releases are covered too.
    */
-  static Optional<String> objectionToFiles(Element domain, Offers offers) throws IOException {
+  static Optional<String> objectionToFiles(Element domain, HostOffers offers) throws IOException {
     String ofInstance = ".*/" + Pattern.quote(Xml.text(domain, "uuid")) + "/disk[^/]*";
     if (!Offer.isNeededFor(domain)
         || DomainDisks.of(domain).stream()
@@ -57,7 +57,7 @@ record SameNovaPool(String fsid, String pool) implements Need {
                 .formatted(here.place()));
   }
 
-  private static SameNovaPool read(Offers offers) throws IOException {
+  private static SameNovaPool read(HostOffers offers) throws IOException {
     try {
       JsonNode told = Json.MAPPER.readTree(Files.readAllBytes(offers.folder().resolve(".pool")));
       return new SameNovaPool(told.path("fsid").asText(), told.path("pool").asText());
@@ -86,7 +86,7 @@ record SameNovaPool(String fsid, String pool) implements Need {
     return objection(host.offers());
   }
 
-  Optional<String> objection(Offers offers) throws IOException {
+  Optional<String> objection(HostOffers offers) throws IOException {
     SameNovaPool here = read(offers);
     if (fsid.isEmpty()) {
       return Optional.of(

@@ -25,8 +25,8 @@ import waves.agent.storage.Disk;
  * @param nvram QEMU locks this one too
  * @param unlocked the others, in words
  * @param tpm the place of a TPM's state, if that is shared
- * @param takenBack a disk that {@linkplain Places#isTakenBack libvirt would take} from the other
- *     copy
+ * @param takenBack a disk that {@linkplain AllowedPaths#isTakenBack libvirt would take} from the
+ *     other copy
  */
 record SharedFiles(
     boolean lockedDisk,
@@ -51,7 +51,7 @@ record SharedFiles(
     Disk resolve(Disk disk) throws IOException;
   }
 
-  static SharedFiles of(Places places, Pools pools, Element xml, Predicate<String> copied)
+  static SharedFiles of(AllowedPaths places, Pools pools, Element xml, Predicate<String> copied)
       throws IOException {
     Optional<String> takenBack = Optional.empty();
     boolean lockedDisk = false;

@@ -205,7 +205,7 @@ final class ShutOffArrival implements Closeable {
         || !(custody.label(attempt).orElse(null) instanceof ShutOffLabel label)) {
       throw disturbed();
     }
-    label.at(Stage.WHOLE).of(new Definitions(libvirt).read(domain)).write(libvirt, domain);
+    label.at(Stage.WHOLE).of(new DefinitionMover(libvirt).read(domain)).write(libvirt, domain);
     state.syncDefinitions();
   }
 

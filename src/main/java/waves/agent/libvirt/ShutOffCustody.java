@@ -133,7 +133,7 @@ record ShutOffCustody(Libvirt libvirt, StatePlaces state, Domain domain) {
    * The guest is another host's. A definition that somebody has taken over stays, and one that
    * holds an edit or may have been used is kept as a file.
    */
-  void drop(long attempt, Definitions.Keeper keeper) throws IOException {
+  void drop(long attempt, DefinitionMover.Keeper keeper) throws IOException {
     if (isBarredBy(attempt)) {
       try (var _ = EditStop.raise(libvirt, state.definition(domain.name()))) {
         undefine(attempt, keeper);
@@ -141,7 +141,7 @@ record ShutOffCustody(Libvirt libvirt, StatePlaces state, Domain domain) {
     }
   }
 
-  private void undefine(long attempt, Definitions.Keeper keeper) throws IOException {
+  private void undefine(long attempt, DefinitionMover.Keeper keeper) throws IOException {
     boolean incomplete = classify() == Guest.State.RECEIVING;
     if (isStarted() || (!incomplete && image().exists() && image().fence().isEmpty())) {
       LOG.warn(
@@ -153,7 +153,7 @@ record ShutOffCustody(Libvirt libvirt, StatePlaces state, Domain domain) {
       libvirt.destroy(domain);
     }
     ShutOffLabel label = label(attempt).orElse(null);
-    Definition definition = new Definitions(libvirt).read(domain);
+    Definition definition = new DefinitionMover(libvirt).read(domain);
     if (!isAsLabelled(definition, label)) {
       keeper.keep(domain.name(), attempt, definition.xml());
     } else if (label != null) {

@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import waves.agent.hypervisor.OwnerActedException;
-import waves.agent.hypervisor.Progress;
+import waves.agent.hypervisor.PreCopyProgress;
 import waves.net.SecureSocket;
 
 /**
@@ -112,9 +112,9 @@ final class ShutOffDeparture implements ReadableByteChannel {
     return new OwnerActedException(domain.name() + " was run or changed during its move");
   }
 
-  Progress progress() {
+  PreCopyProgress progress() {
     long sent = sentBytes.get();
-    return new Progress(sent, description.streamBytes() - sent, 1, 0).withIdle(true);
+    return new PreCopyProgress(sent, description.streamBytes() - sent, 1, 0).withIdle(true);
   }
 
   boolean isFinished() {

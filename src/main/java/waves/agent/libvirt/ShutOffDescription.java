@@ -14,7 +14,7 @@ import java.util.List;
  * @param savedBytes 0 unless it has a saved image
  */
 record ShutOffDescription(
-    Description guest,
+    DomainDescription guest,
     List<String> places,
     List<Integer> carried,
     List<StatePlaces.File> files,

@@ -33,7 +33,7 @@ record ShutOffDomain(
   private static final String FORMATTED_BY_NOVA = ".*/_base/(ephemeral|swap)_[^/]*";
 
   static ShutOffDomain read(Need.Host host, ShutOffCustody custody) throws IOException {
-    Definition stored = new Definitions(host.libvirt()).read(custody.domain());
+    Definition stored = new DefinitionMover(host.libvirt()).read(custody.domain());
     if (stored.xml().isEmpty()) {
       throw new OwnerActedException(custody.domain().name() + " is no longer defined");
     }
@@ -97,7 +97,7 @@ record ShutOffDomain(
     Libvirt libvirt = host.libvirt();
     if (libvirt.objection().orElse(null) instanceof String objection) {
       return Optional.of("it is under " + objection);
-    } else if (new Definitions(libvirt).label(domain()).isPresent()) {
+    } else if (new DefinitionMover(libvirt).label(domain()).isPresent()) {
       return Optional.of(
           "a live migration left its definition here, and it may have been started on another host"
               + " since. Start it here once, or undefine it here");
@@ -171,7 +171,7 @@ record ShutOffDomain(
       Firmware.ofSaved(definitions.getFirst()).ifPresent(needs::add);
     }
     var guest =
-        new Description(
+        new DomainDescription(
             new Phases.Begun(new byte[0], savedXml.isEmpty() ? definition.xml() : savedXml),
             Cpu.of(host.libvirt(), domain()),
             definition,

@@ -14,7 +14,7 @@ import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.LateEdits;
 import waves.agent.hypervisor.OwnerActedException;
-import waves.agent.hypervisor.Progress;
+import waves.agent.hypervisor.PreCopyProgress;
 import waves.agent.libvirt.ShutOffLabel.Stage;
 import waves.agent.storage.Tokens;
 import waves.site.Json;
@@ -145,7 +145,7 @@ final class ShutOffGuest implements DomainMover.Moving {
     return under;
   }
 
-  Progress progress() throws IOException {
+  PreCopyProgress progress() throws IOException {
     ShutOffDeparture under = departure();
     if (!under.isFinished()) {
       attachment.offers.of(vm).requireWanted();

@@ -40,7 +40,7 @@ record ShutOffLabel(long attempt, Stage stage, String digest, List<String> files
   }
 
   static String digestOf(Definition definition) {
-    return Description.digest(definition.toString());
+    return DomainDescription.digest(definition.toString());
   }
 
   /** It waits for a start that is under way. */

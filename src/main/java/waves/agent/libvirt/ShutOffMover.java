@@ -16,7 +16,7 @@ import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.HostParts;
 import waves.agent.hypervisor.Leftovers;
 import waves.agent.hypervisor.MovingHost;
-import waves.agent.hypervisor.Progress;
+import waves.agent.hypervisor.PreCopyProgress;
 import waves.agent.libvirt.ShutOffLabel.Stage;
 import waves.agent.qemu.Postscript;
 import waves.agent.storage.Tokens;
@@ -135,7 +135,7 @@ final class ShutOffMover extends MovingHost
   public void throttle(String vm, double percent) {}
 
   @Override
-  public Progress progress(String vm) throws IOException {
+  public PreCopyProgress progress(String vm) throws IOException {
     return of(vm).progress();
   }
 

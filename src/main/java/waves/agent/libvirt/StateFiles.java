@@ -111,7 +111,7 @@ final class StateFiles {
 
   /** A hung QEMU still locks its files, so no other can take them. */
   private boolean canBeRead(Domain domain, Libvirt libvirt) throws IOException {
-    return notes.read(domain.name()).filter(Note::neverRan).isEmpty()
+    return notes.read(domain.name()).filter(DomainNote::neverRan).isEmpty()
         && !(domain.isActive()
             && libvirt.unansweredFor(domain).compareTo(LibvirtGuest.HUNG_AFTER) > 0);
   }
@@ -120,7 +120,7 @@ final class StateFiles {
    * Whether the guest's next boot reads some state that each host has its own copy of. Storage that
    * hangs may be such.
    */
-  static boolean anyIsLocal(Element domain, Places places) throws IOException {
+  static boolean anyIsLocal(Element domain, AllowedPaths places) throws IOException {
     List<String> names = new ArrayList<>(names(List.of(domain)));
     names.addAll(SharedFiles.tpmStates(domain));
     return !names.stream()

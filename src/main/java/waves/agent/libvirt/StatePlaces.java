@@ -20,7 +20,7 @@ import waves.agent.storage.RealPath;
  * Where one host's libvirt keeps what a guest has beside its disks: its definition, its NVRAM, the
  * state of its TPM, its persistent memory and its saved image.
  *
- * @param root see {@link Places#root}
+ * @param root see {@link AllowedPaths#root}
  */
 record StatePlaces(Path root) {
   /** The names that swtpm gives the files of a TPM's state. */

@@ -20,7 +20,7 @@ final class StoredDrives {
       return List.of();
     }
     Element definition = Xml.parse(libvirt.xml(domain, Libvirt.XML_INACTIVE));
-    boolean hasSnapshots = Snapshots.exist(libvirt, domain);
+    boolean hasSnapshots = DomainSnapshots.exist(libvirt, domain);
     List<StoredDrive> drives = new ArrayList<>();
     for (List<FileReference> stated : FileReference.chains(definition)) {
       Element disk = stated.getFirst().element();

@@ -11,6 +11,10 @@ import java.util.Map;
  * <p>Under emulation, a look that finds only pages that already wait stops QEMU from tracking them.
  * Their next writes are lost. No look can do that while nothing waits, so an emulated guest is sent
  * in whole rounds. See journal/bugs/emulation-loses-writes.md.
+ *
+ * <p>Under KVM, a copy that has caught up would look without a break. Each look takes QEMU's global
+ * lock, and with a dirty ring it interrupts every vCPU. So a copy that waits for its switchover
+ * rests between its looks. See journal/kvm.md.
  */
 final class Looks {
   /** Under KVM, QEMU keeps looking once it could send what waits in this time. */
@@ -19,9 +23,23 @@ final class Looks {
   /** How long a copy that can be throttled may go without a look, give or take a poll. */
   private static final double LONGEST_GAP_S = 0.5;
 
+  /** How long a copy stays caught up before it first rests. A lone guest is stopped sooner. */
+  private static final double REST_AFTER_S = 1;
+
+  /** How long a rest lasts, give or take a poll. */
+  private static final double REST_S = 0.5;
+
+  /**
+   * The most that a rest may add to the final copy, at the highest rate that the stream has had.
+   */
+  private static final double MOST_REST_COST_S = 0.01;
+
   private final QemuCommands qmp;
   private final boolean wholeRounds;
   private boolean prompted;
+  private boolean resting;
+  private double peakBytesPerS;
+  private double caughtUpAtS = Double.POSITIVE_INFINITY;
 
   /**
    * An {@link Idle} guest is sent in one whole round, which leaves no memory for the final copy.
@@ -60,6 +78,36 @@ final class Looks {
       setUsualThreshold();
     }
     prompted = overdue;
+  }
+
+  /**
+   * Stops the looks of a copy that has caught up, and allows them again whenever the last is a rest
+   * ago. A guest that writes too much for that is swept without a break. It is not for a copy that
+   * can be throttled, whose looks {@link #keepFrequent} governs.
+   *
+   * <p>A rest is a threshold of zero, under which QEMU still completes the migration of a stopped
+   * guest. QEMU 8.2, and QEMU from 11.1, look whenever nothing waits, and so gain little.
+   */
+  void restIfCaughtUp(JsonNode migration, double nowS, double lookedAtS) throws IOException {
+    if (wholeRounds) {
+      return;
+    }
+    JsonNode ram = migration.path("ram");
+    peakBytesPerS = Math.max(peakBytesPerS, ram.path("mbps").asDouble() * 1e6 / Byte.SIZE);
+    double dirtyBytesPerS =
+        ram.path("dirty-pages-rate").asDouble() * ram.path("page-size").asDouble();
+    boolean caughtUp =
+        !isFirstPass(migration)
+            && ram.path("remaining").asDouble() + dirtyBytesPerS * REST_S
+                < MOST_REST_COST_S * peakBytesPerS;
+    caughtUpAtS = caughtUp ? Math.min(caughtUpAtS, nowS) : Double.POSITIVE_INFINITY;
+    boolean rest = nowS - caughtUpAtS >= REST_AFTER_S && nowS - lookedAtS < REST_S;
+    if (rest && !resting) {
+      set(0, 0);
+    } else if (resting && !rest) {
+      setUsualThreshold();
+    }
+    resting = rest;
   }
 
   private void setUsualThreshold() throws IOException {

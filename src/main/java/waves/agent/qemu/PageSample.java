@@ -8,7 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
-import waves.agent.hypervisor.Monitoring;
+import waves.agent.hypervisor.GuestMonitoring;
 
 /** Draws runs of pages evenly over a guest's memory, and leaves out the empty pages. */
 public final class PageSample {
@@ -30,7 +30,7 @@ public final class PageSample {
 
   private PageSample() {}
 
-  public static Monitoring.Pages take(QemuCommands qemu, Memory memory, int mostBytes)
+  public static GuestMonitoring.Pages take(QemuCommands qemu, Memory memory, int mostBytes)
       throws IOException {
     List<Range> ranges = ranges(qemu);
     long runs = ranges.stream().mapToLong(Range::runs).sum();
@@ -53,7 +53,7 @@ public final class PageSample {
         }
       }
     }
-    return new Monitoring.Pages(sample.toByteString(), emptyBytes);
+    return new GuestMonitoring.Pages(sample.toByteString(), emptyBytes);
   }
 
   /** Between them lie devices, which a read could disturb. */

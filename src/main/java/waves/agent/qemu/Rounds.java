@@ -2,11 +2,11 @@ package waves.agent.qemu;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import waves.agent.hypervisor.Progress;
+import waves.agent.hypervisor.PreCopyProgress;
 
 /**
- * Turns what {@code query-migrate} says into {@link Progress}. QEMU's own figure for what is left
- * leaves out what it has buffered, and what was dirtied since it last looked.
+ * Turns what {@code query-migrate} says into {@link PreCopyProgress}. QEMU's own figure for what is
+ * left leaves out what it has buffered, and what was dirtied since it last looked.
  */
 final class Rounds {
   /** What goes before each page in the stream. An empty page is one byte after that. */
@@ -21,10 +21,10 @@ final class Rounds {
   private boolean pastRoundOne;
   private long framingBytes;
   private double readAtS;
-  private Progress latest;
+  private PreCopyProgress latest;
 
   Rounds(long memoryBytes, boolean alwaysLooks, double sampledBytesPerS, double nowS) {
-    latest = new Progress(0, memoryBytes, 1, 0);
+    latest = new PreCopyProgress(0, memoryBytes, 1, 0);
     dirty = new DirtyFigure(alwaysLooks, sampledBytesPerS);
     lookedAtS = nowS;
     readAtS = nowS;
@@ -35,7 +35,7 @@ final class Rounds {
    *
    * @param readBytes how much of the stream the agent has taken
    */
-  Progress read(JsonNode migration, long readBytes, double nowS) throws IOException {
+  PreCopyProgress read(JsonNode migration, long readBytes, double nowS) throws IOException {
     JsonNode ram = migration.path("ram");
     String status = migration.path("status").asText();
     if (status.equals("setup")) {
@@ -74,7 +74,7 @@ final class Rounds {
                 dirty.likelyBytesPerS() * (nowS - lookedAtS), (double) (totalBytes - emptyBytes));
     long bufferedBytes = Math.max(0, producedBytes(ram) - readBytes);
     latest =
-        new Progress(
+        new PreCopyProgress(
             readBytes,
             Math.min(totalBytes, ram.path("remaining").asLong() + (long) unseenBytes)
                 + bufferedBytes,
@@ -107,8 +107,8 @@ final class Rounds {
   }
 
   /** The last reading, less what has been read since. */
-  Progress afterStop(long readBytes) {
-    return new Progress(
+  PreCopyProgress afterStop(long readBytes) {
+    return new PreCopyProgress(
         readBytes,
         Math.max(0, latest.remainingBytes() - (readBytes - latest.sentBytes())),
         latest.round(),

@@ -2,14 +2,12 @@ package waves.agent.qemu;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.ClosedSelectorException;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
-import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,7 +52,8 @@ final class SourceSocket {
   }
 
   /** Listens at a path until the migration that is launched has connected to it. */
-  static SourceSocket accept(Object qemu, Path path, Outgoing.Launch launch, boolean mayThrottle)
+  static SourceSocket accept(
+      Object qemu, Path path, OutgoingMigration.Launch launch, boolean mayThrottle)
       throws IOException {
     try {
       return new SourceSocket(
@@ -79,7 +78,7 @@ final class SourceSocket {
       Object qemu, Path path, int count, Step onListening, Step meanwhile) throws IOException {
     Files.deleteIfExists(path);
     List<SocketChannel> accepted = new ArrayList<>();
-    try (var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+    try (var server = SocketLabel.OWN.openListener()) {
       server.bind(UnixDomainSocketAddress.of(path)).configureBlocking(false);
       // QEMU may run as another user of the folder's group.
       Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rw-rw----"));

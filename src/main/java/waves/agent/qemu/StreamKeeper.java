@@ -74,11 +74,16 @@ public final class StreamKeeper {
   private volatile boolean dismissed;
 
   /** {@code log} takes the program's errors. */
-  public StreamKeeper(Outgoing copy, List<String> program, Path log) throws IOException {
+  public StreamKeeper(OutgoingMigration copy, List<String> program, Path log) throws IOException {
+    this(copy.socketPath(), program, log);
+  }
+
+  /** Keeps every socket of this process whose own address is {@code socket}. */
+  public StreamKeeper(Path socket, List<String> program, Path log) throws IOException {
     try (var arena = Arena.ofConfined()) {
       List<String> words = new ArrayList<>(OwnSession.PREFIX);
       words.addAll(List.of("bash", "-c", SCRIPT, "waves-stream-keeper"));
-      words.addAll(List.of(descriptors(copy.socketPath(), arena), log.toString()));
+      words.addAll(List.of(descriptors(socket, arena), log.toString()));
       words.addAll(program);
       String line =
           words.stream()

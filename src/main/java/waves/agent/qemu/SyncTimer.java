@@ -39,11 +39,12 @@ public final class SyncTimer {
     SourceSocket.accept(
             qmp,
             socket,
-            _ -> Outgoing.migrate(qmp, socket, List.of(Outgoing.AUTO_CONVERGE), 0),
+            _ ->
+                OutgoingMigration.migrate(qmp, socket, List.of(OutgoingMigration.AUTO_CONVERGE), 0),
             true)
         .close();
     Polling.await(END_LIMIT, qmp, "end its migration", () -> RunState.isSettled(qmp));
-    before.remove(Outgoing.AUTO_CONVERGE);
+    before.remove(OutgoingMigration.AUTO_CONVERGE);
     Capabilities.only(qmp, before);
   }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import waves.control.Timing;
 
 /**
- * Carries a copy that can be throttled, through a {@link Relay}, and cancels it once it stands
+ * Carries a copy that can be throttled, through a {@link QemuRelay}, and cancels it once it stands
  * still.
  *
  * <p>A stall would let the {@link SyncTimer} freeze the guest, and keep a throttle on that nobody
@@ -77,7 +77,7 @@ public record Watchdog(Class<?> main, List<String> arguments, Path log) {
   record Watched(Process process, Process standby, SourceSocket socket) {}
 
   /** Launches a migration to a new watchdog that listens at a path. */
-  Watched start(Object qemu, Path stream, Outgoing.Launch launch) throws IOException {
+  Watched start(Object qemu, Path stream, OutgoingMigration.Launch launch) throws IOException {
     Process standby = startStandby();
     Process process;
     try {
@@ -176,8 +176,8 @@ public record Watchdog(Class<?> main, List<String> arguments, Path log) {
       return 0;
     }
     Optional<ProcessHandle> standby = ProcessHandle.of(Long.parseLong(standbyPid));
-    Relay relay =
-        Relay.start(
+    QemuRelay relay =
+        QemuRelay.start(
             stream, beside(stream, '1'), Integer.getInteger(CHANNELS, 0), System.out::println);
     try {
       Polling.sleep(FIRST_POLL);
@@ -201,7 +201,7 @@ public record Watchdog(Class<?> main, List<String> arguments, Path log) {
   }
 
   /** It hangs up between polls, since a new agent may need the same monitor. */
-  private static int poll(Line line, Relay relay, Path spareSocket) throws IOException {
+  private static int poll(Line line, QemuRelay relay, Path spareSocket) throws IOException {
     var looks = new Count();
     var bytes = new Count();
     int status = 0;
@@ -220,7 +220,7 @@ public record Watchdog(Class<?> main, List<String> arguments, Path log) {
             SyncTimer.disarm(qmp, spareSocket);
           }
           return status;
-        } else if (!Capabilities.isOn(qmp, Outgoing.AUTO_CONVERGE)) {
+        } else if (!Capabilities.isOn(qmp, OutgoingMigration.AUTO_CONVERGE)) {
           return status;
         }
         // QEMU may have been frozen since its first answer.

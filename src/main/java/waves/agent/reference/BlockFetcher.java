@@ -23,8 +23,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
+import waves.agent.compression.CompressionCores;
 import waves.agent.compression.CompressionStage;
-import waves.agent.compression.Cores;
 import waves.agent.hypervisor.References;
 import waves.agent.hypervisor.References.Blocks;
 import waves.agent.reference.ReferenceFormat.Answer;
@@ -72,7 +72,7 @@ public final class BlockFetcher {
           1,
           TimeUnit.SECONDS,
           new LinkedBlockingQueue<>(),
-          work -> Cores.ordinaryThread("block-reader", work));
+          work -> CompressionCores.ordinaryThread("block-reader", work));
 
   /** Those that could be opened, by their numbers. */
   private final CompletableFuture<Map<Integer, Blocks>> disks = new CompletableFuture<>();
@@ -95,7 +95,7 @@ public final class BlockFetcher {
   void open(Opening first) throws ProtocolException {
     require(opening == null, "a second opening");
     opening = first;
-    Cores.ordinaryThread("block-opener", () -> holdOpen(first.disks())).start();
+    CompressionCores.ordinaryThread("block-opener", () -> holdOpen(first.disks())).start();
   }
 
   private void holdOpen(List<String> names) {

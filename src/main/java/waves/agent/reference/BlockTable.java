@@ -15,7 +15,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
 import org.slf4j.LoggerFactory;
-import waves.agent.compression.Cores;
+import waves.agent.compression.CompressionCores;
 
 /**
  * Finds a VM's blocks by their fingerprints. It is a hash table outside the heap, of 3 MiB for each
@@ -55,7 +55,8 @@ public final class BlockTable implements AutoCloseable {
   public static BlockTable load(
       Indexes indexes, String vm, Indexes.Guests guests, Predicate<String> wanted) {
     var table = new BlockTable();
-    Cores.ordinaryThread("block-table", () -> table.hold(indexes, vm, guests, wanted)).start();
+    CompressionCores.ordinaryThread("block-table", () -> table.hold(indexes, vm, guests, wanted))
+        .start();
     return table;
   }
 

@@ -8,9 +8,9 @@ import java.nio.ByteBuffer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import waves.agent.compression.Codec;
+import waves.agent.compression.CompressionJob;
 import waves.agent.compression.CompressionStage;
-import waves.agent.compression.Job;
-import waves.agent.hypervisor.Monitoring;
+import waves.agent.hypervisor.GuestMonitoring;
 import waves.agent.reference.ReferenceFormat.Digest;
 import waves.control.proto.DiskMatch;
 
@@ -33,11 +33,12 @@ public final class DiskSample {
     this.codecs = codecs;
   }
 
-  public void add(Monitoring.Pages drawn) throws IOException {
+  public void add(GuestMonitoring.Pages drawn) throws IOException {
     byte[] pages = drawn.filled().toByteArray();
     emptyBytes += (double) drawn.emptyBytes();
     var others = new ByteArrayOutputStream(pages.length);
-    double tookS = Job.start(() -> sift(pages, others), stage.cores().queue(() -> false)).await();
+    double tookS =
+        CompressionJob.start(() -> sift(pages, others), stage.cores().queue(() -> false)).await();
     hashBytesPerS = Math.max(hashBytesPerS, pages.length / tookS * stage.scale());
     allBytes += pages.length;
     if (others.size() > 0) {

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
-import waves.agent.compression.Cores;
+import waves.agent.compression.CompressionCores;
 import waves.agent.hypervisor.References;
 import waves.agent.hypervisor.References.Blocks;
 import waves.agent.hypervisor.References.Disk;
@@ -76,7 +76,7 @@ final class IndexJob {
       running = true;
       steppedAtS = clock.getAsDouble();
       states.clear();
-      Cores.ordinaryThread("indexer", this::run).start();
+      CompressionCores.ordinaryThread("indexer", this::run).start();
     } else if (!states.isEmpty()) {
       report();
     }

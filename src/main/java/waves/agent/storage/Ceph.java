@@ -51,11 +51,12 @@ record Ceph(Path root) {
    */
   SetMultimap<String, String> ownDaemons() throws IOException {
     SetMultimap<String, String> byMonitor = TreeMultimap.create();
-    var processes = new Processes(root.resolve("proc"));
+    var processes = new KernelProcesses(root.resolve("proc"));
     if (processes.named("ceph-(osd|mon|mds)|crimson-osd").findAny().orElse(null)
         instanceof Path daemon) {
       String tables =
-          Processes.read(daemon.resolve("net/tcp")) + Processes.read(daemon.resolve("net/tcp6"));
+          KernelProcesses.read(daemon.resolve("net/tcp"))
+              + KernelProcesses.read(daemon.resolve("net/tcp6"));
       for (MatchResult found : TO_MONITOR.matcher(tables).results().toList()) {
         byMonitor.put(Machine.text(address(found.group(2))), Machine.text(address(found.group(1))));
       }

@@ -11,7 +11,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
-import waves.agent.compression.Cores;
+import waves.agent.compression.CompressionCores;
 
 /** The hashes of files, each of which is read again only once it has changed. */
 final class Digests {
@@ -32,7 +32,7 @@ final class Digests {
   /** The agent's virtual threads share one carrier, which a long hash would keep from them all. */
   private static String hash(Path file) throws ExecutionException, InterruptedException {
     var task = new FutureTask<>(() -> MoreFiles.asByteSource(file).hash(Hashing.sha256()));
-    Cores.ordinaryThread("image-hasher", task).start();
+    CompressionCores.ordinaryThread("image-hasher", task).start();
     return task.get().toString();
   }
 }

@@ -96,7 +96,7 @@ final class Proxies {
     if (ss.onExit().join().exitValue() != 0) {
       throw new IOException("ss failed: " + table.lines().findFirst().orElse(""));
     }
-    return new Proxies(table, ownAddresses, Processes::withDescendants);
+    return new Proxies(table, ownAddresses, KernelProcesses::withDescendants);
   }
 
   /** Whether a socket's path, or an address with an optional port, is on the host that dials it. */

@@ -217,12 +217,13 @@ public final class Volumes {
     return new HostServers(
         forwards,
         traced,
-        proxies.listensAtAny(USUAL_PORTS) || new Processes(root.resolve("proc")).runsDiskServer());
+        proxies.listensAtAny(USUAL_PORTS)
+            || new KernelProcesses(root.resolve("proc")).runsDiskServer());
   }
 
   /** A server may export an image that it has from another machine. */
   private final class HostFiles implements OpenFiles {
-    private final Processes processes = new Processes(root.resolve("proc"));
+    private final KernelProcesses processes = new KernelProcesses(root.resolve("proc"));
 
     @Override
     public Stream<String> serversOf(String pid) {

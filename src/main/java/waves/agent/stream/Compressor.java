@@ -6,7 +6,7 @@ import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import waves.agent.compression.Buffers;
 import waves.agent.compression.Codec;
-import waves.agent.compression.Cores;
+import waves.agent.compression.CompressionCores;
 import waves.agent.compression.Effort;
 import waves.agent.compression.EffortChooser;
 import waves.agent.stream.Records.Kind;
@@ -42,7 +42,7 @@ final class Compressor {
   private final OutgoingChannel channel;
   private final OutgoingStream stream;
   private final EffortChooser chooser;
-  private final Cores cores;
+  private final CompressionCores cores;
   private final Buffers buffers;
   private final Executor queue;
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();

@@ -8,8 +8,8 @@ import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import waves.agent.compression.Buffers;
 import waves.agent.compression.Codec;
+import waves.agent.compression.CompressionJob;
 import waves.agent.compression.CompressionStage;
-import waves.agent.compression.Job;
 import waves.agent.stream.Records.BatchHeader;
 
 /**
@@ -17,7 +17,7 @@ import waves.agent.stream.Records.BatchHeader;
  * thread that writes them to the hypervisor and calls this.
  */
 final class Decompressor implements AutoCloseable {
-  private record Batch(int wireBytes, Job<ByteBuffer> memory) {}
+  private record Batch(int wireBytes, CompressionJob<ByteBuffer> memory) {}
 
   private final Reassembly reassembly;
   private final CompressionStage stage;
@@ -75,7 +75,7 @@ final class Decompressor implements AutoCloseable {
     begun.add(
         new Batch(
             Records.HEADER_BYTES + bodyBytes,
-            Job.start(() -> decompress(bytes.flip(), memoryBytes), queue)));
+            CompressionJob.start(() -> decompress(bytes.flip(), memoryBytes), queue)));
     return true;
   }
 

@@ -23,7 +23,7 @@ final class IncomingChannel {
 
   private final WritableByteChannel hypervisor;
   private final Decompressor decompressor;
-  private final Delivery delivery;
+  private final RecordDelivery delivery;
   private volatile @Nullable IncomingLane latestLane;
   private volatile double slowWriteAtS = Double.NEGATIVE_INFINITY;
   private volatile boolean ended;
@@ -37,7 +37,7 @@ final class IncomingChannel {
     reassembly =
         new Reassembly(settings.windowBytes(), settings.mostWindowBytes(), settings.buffers);
     decompressor = new Decompressor(reassembly, settings.compression(), new Codecs(codecs));
-    delivery = new Delivery(reassembly, decompressor, hypervisor, this::tellTaken);
+    delivery = new RecordDelivery(reassembly, decompressor, hypervisor, this::tellTaken);
   }
 
   void start() {

@@ -19,7 +19,7 @@ final class OutgoingChannel {
   final int index;
 
   final Outbox outbox;
-  final Intake intake;
+  final SourceReader intake;
   private double takenAtS = Double.NEGATIVE_INFINITY;
   private boolean ended;
 
@@ -28,7 +28,7 @@ final class OutgoingChannel {
     this.index = index;
     StreamSettings settings = stream.settings;
     outbox = new Outbox(settings.windowBytes(), settings.mostWindowBytes(), settings.buffers);
-    intake = new Intake(this);
+    intake = new SourceReader(this);
   }
 
   void start(ReadableByteChannel hypervisor, Supplier<Codec> codecs) {

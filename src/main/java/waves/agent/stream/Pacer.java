@@ -12,7 +12,7 @@ import waves.control.RoundTrip;
  * <p>It fills by a {@link LaneClock}, so that also holds while the clock at one end runs fast.
  *
  * <p>Tokens that a late ack or timer kept it from spending may be spent later, as far as its {@link
- * Stalls} allow. That counts on the rate to come, so a lane that loses rate may owe some time.
+ * LaneStalls} allow. That counts on the rate to come, so a lane that loses rate may owe some time.
  */
 final class Pacer {
 
@@ -28,7 +28,7 @@ final class Pacer {
   /** Several bursts, and well within the stall that a lane makes up for. */
   private static final double BEHIND_S = 0.004;
 
-  private final Stalls stalls = new Stalls();
+  private final LaneStalls stalls = new LaneStalls();
   private final LaneClock clock = new LaneClock();
   private final RoundTrip roundTrip = new RoundTrip();
   private final int scale;

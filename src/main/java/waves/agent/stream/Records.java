@@ -7,7 +7,7 @@ import java.net.ProtocolException;
  * byte for the kind, three for a length, and that many bytes.
  *
  * <p>A stream's records are ordered and arrive once, however {@link Frames} cut and repeat them. To
- * carry something new, add its {@link Kind} and its case in {@link Delivery}, or its {@link
+ * carry something new, add its {@link Kind} and its case in {@link RecordDelivery}, or its {@link
  * Replies.Kind}, and raise {@link waves.site.Framing#STREAM_FORMAT}.
  */
 final class Records {

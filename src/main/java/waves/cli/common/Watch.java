@@ -44,7 +44,7 @@ public final class Watch {
 
   private final PrintWriter out;
   private final boolean json;
-  private final boolean terminal = Progress.onTerminal();
+  private final boolean terminal = ProgressLine.onTerminal();
   private String lastLine = "";
   private int framesInDoubt;
 

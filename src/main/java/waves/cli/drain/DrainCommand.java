@@ -15,7 +15,7 @@ import waves.cli.status.DrainsCommand;
 import waves.cli.status.DryRuns;
 import waves.cli.status.StatusText;
 import waves.cli.status.SteeringCommand;
-import waves.control.ledger.rows.HostDrains;
+import waves.control.ledger.rows.NamedRequests;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command.Builder;
 import waves.control.proto.ProgramRun;
@@ -168,7 +168,7 @@ final class DrainCommand extends SteeringCommand {
     } else if (WhenEmpty.mayHaveRuns()) {
       WhenEmpty.freeEnded(cluster, client, client.drains());
     }
-    String drain = HostDrains.nameOf(scope().setName(name).build());
+    String drain = NamedRequests.nameOf(scope().setName(name).build());
     if (program == null && !watch) {
       return super.run(client);
     } else if (program != null) {

@@ -36,11 +36,11 @@ record LocalRun(String id, Process process) {
                 host,
                 lock.toString(),
                 ofHost.toString(),
-                Survivors.mark(lock.getFileName().toString()))
+                LeftoverProcesses.mark(lock.getFileName().toString()))
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     int word = process.getInputStream().read();
-    if (word == 'B' || Survivors.areNamedBy(ofHost)) {
+    if (word == 'B' || LeftoverProcesses.areNamedBy(ofHost)) {
       process.getOutputStream().close();
       Files.delete(lock(locks, id));
       return null;
@@ -70,7 +70,7 @@ record LocalRun(String id, Process process) {
 
   private static boolean isFree(Path lock) throws IOException {
     var probe = new ProcessBuilder("flock", "--shared", "--nonblock", lock.toString(), "true");
-    return probe.start().onExit().join().exitValue() == 0 && !Survivors.areNamedBy(lock);
+    return probe.start().onExit().join().exitValue() == 0 && !LeftoverProcesses.areNamedBy(lock);
   }
 
   private static Path ended(Path locks) {

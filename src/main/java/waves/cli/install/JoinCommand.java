@@ -23,9 +23,11 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 import waves.cli.common.ClusterOptions;
 import waves.cli.common.Exit;
 import waves.cli.common.Output;
@@ -52,6 +54,8 @@ import waves.site.BadInput;
 final class JoinCommand implements Callable<Integer> {
   private static final Path SERVICES_FOLDER = Path.of("/etc/waves");
   private static final int STREAM_PORT = 7410;
+  private static final List<String> OPTIONS_OF_A_HOST =
+      List.of("--hall", "--rack", "--hypervisor", "--disks", "--store", "--listen");
 
   @Parameters(
       index = "0",
@@ -106,6 +110,8 @@ final class JoinCommand implements Callable<Integer> {
 
   @Mixin Output output;
 
+  @Spec CommandSpec spec;
+
   private @Nullable Path newDiskFolder;
 
   record Applicant(String invite) {}
@@ -125,7 +131,11 @@ final class JoinCommand implements Callable<Integer> {
       output.print(new Applicant(bound), words -> words.println(bound));
       return Exit.OK;
     } else if (printKey || (invitation == null && folder.setting(Role.AGENT, "HOST").isEmpty())) {
-      throw new BadInput("Give either an INVITATION from `waves invite`, or --print-key.");
+      throw new BadInput(
+          !printKey && folder.setting(Role.SCHEDULER, "ID").isPresent()
+              ? "This machine is a scheduler. To change its options, edit OPTIONS in %s, and restart its service."
+                  .formatted(folder.path().resolve("scheduler.env"))
+              : "Give either an INVITATION from `waves invite`, or --print-key.");
     }
     Path starter =
         Path.of(System.getProperty("java.class.path")).resolveSibling("lib/start-service");
@@ -138,6 +148,7 @@ final class JoinCommand implements Callable<Integer> {
       joined = changeSettings(folder);
     } else if (text.startsWith("{")) {
       SchedulerKeys keys = SchedulerKeys.parse(text);
+      refuseOptionsOfAHost();
       Map<String, String> options =
           options(
               folder.options(Role.SCHEDULER),
@@ -166,6 +177,16 @@ final class JoinCommand implements Callable<Integer> {
         new Member(joined.toString(), folder.path().toString(), out == null),
         words -> words.printf("Joined as %s. Its settings are in %s.%n", joined, folder.path()));
     return Exit.OK;
+  }
+
+  private void refuseOptionsOfAHost() {
+    for (String option : OPTIONS_OF_A_HOST) {
+      if (spec.commandLine().getParseResult().hasMatchedOption(option)) {
+        throw new BadInput(
+            "%s is for a host, and this invitation is a scheduler's. To say where a scheduler stands, give it a hall and a rack in the cluster file."
+                .formatted(option));
+      }
+    }
   }
 
   /** A token that was mailed or pasted may have been wrapped, or saved with a byte order mark. */

@@ -19,10 +19,10 @@ import waves.planner.cost.Backlog;
 import waves.planner.work.Goal;
 import waves.scheduler.api.WhatIf;
 import waves.site.BadInput;
+import waves.site.CsvTable;
 import waves.site.Json;
 import waves.site.Problems;
 import waves.site.Site;
-import waves.site.Table;
 
 /** The option that makes a night follow a plan which was published earlier. */
 public final class Like {
@@ -87,7 +87,7 @@ public final class Like {
 
   private static List<PublishedMove> read(Path file) throws IOException {
     var problems = new Problems();
-    Table.readable(file, Table.MOST_BYTES, problems);
+    CsvTable.readable(file, CsvTable.MOST_BYTES, problems);
     problems.throwIfAny();
     JsonNode waves = Json.read(file, JsonNode.class).path("waves");
     if (!waves.isArray()) {

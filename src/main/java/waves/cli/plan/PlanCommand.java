@@ -50,7 +50,7 @@ final class PlanCommand implements Callable<Integer> {
   @Mixin ClusterOptions cluster;
   @Mixin Like like;
   @Mixin PrepareOption prepare;
-  @Mixin RoundTrip roundTrip;
+  @Mixin RoundTripOption roundTrip;
   @Mixin AcceptUnknown acceptUnknown;
 
   @Parameters(paramLabel = "SITE", description = "The site's folder.")

@@ -12,12 +12,12 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import waves.audit.Audit;
-import waves.audit.Night;
+import waves.audit.RunEvidence;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.cli.common.Exit;
 import waves.cli.common.Output;
-import waves.cli.common.Progress;
+import waves.cli.common.ProgressLine;
 import waves.cli.plan.Like;
 import waves.cli.plan.PrepareOption;
 import waves.cli.text.RunReport;
@@ -78,7 +78,7 @@ final class LabCommand {
     if (options.spanning == null) {
       return runAndReport(settings, request, prepareS, chaos, output);
     }
-    try (var progress = new Progress()) {
+    try (var progress = new ProgressLine()) {
       Lab.run(settings, request, prepareS, commands(settings), chaos, watcher(progress));
     }
     System.err.printf(
@@ -107,7 +107,7 @@ final class LabCommand {
     arguments.set(arguments.indexOf("up"), "keep");
     arguments.removeIf(argument -> argument.matches("--(keep-disks|json)(=.*)?"));
     Path clusterFile;
-    try (var progress = new Progress()) {
+    try (var progress = new ProgressLine()) {
       clusterFile = Keeper.up(options.settings(), keepDisks, arguments, watcher(progress));
     }
     var lab = new Up(clusterFile.toString(), clusterFile.resolveSibling("site").toString());
@@ -161,9 +161,9 @@ final class LabCommand {
   static int runAndReport(
       LabSettings settings, Evacuate request, double prepareS, @Nullable Chaos chaos, Output output)
       throws IOException {
-    Night night;
+    RunEvidence night;
     Summary summary;
-    try (var progress = new Progress()) {
+    try (var progress = new ProgressLine()) {
       Lab.run(settings, request, prepareS, commands(settings), chaos, watcher(progress));
       progress.update(1, "auditing");
       night = Audit.read(settings.out());
@@ -176,7 +176,7 @@ final class LabCommand {
     return SummaryText.exitStatus(summary);
   }
 
-  private static Watcher watcher(Progress progress) {
+  private static Watcher watcher(ProgressLine progress) {
     return new Watcher() {
       @Override
       public void update(double fraction, String text) {

@@ -12,7 +12,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import waves.cli.plan.RoundTrip;
+import waves.cli.plan.RoundTripOption;
 import waves.lab.LabSettings;
 import waves.lab.cluster.Machines;
 import waves.lab.qemu.Emulation;
@@ -49,7 +49,7 @@ final class LabOptions {
       description = "The modelled bytes that one real byte stands for. Default: chosen to suit.")
   @Nullable Integer scale;
 
-  @Mixin RoundTrip roundTrip;
+  @Mixin RoundTripOption roundTrip;
   @Mixin FlowSampling flowSampling;
 
   @Spec(Spec.Target.MIXEE)

@@ -15,15 +15,15 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import waves.audit.Audit;
-import waves.audit.Night;
+import waves.audit.RunEvidence;
 import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.EvidenceFiles;
 import waves.cli.common.Output;
-import waves.cli.common.Progress;
+import waves.cli.common.ProgressLine;
 import waves.cli.plan.Like;
 import waves.cli.plan.PrepareOption;
-import waves.cli.plan.RoundTrip;
+import waves.cli.plan.RoundTripOption;
 import waves.cli.text.RunReport;
 import waves.cli.text.SummaryText;
 import waves.control.proto.Evacuate;
@@ -55,7 +55,7 @@ final class SimulateCommand implements Callable<Integer> {
   private static final OwnFile SUMMARY = new OwnFile("summary.json", "{\n  \"moved\" : ");
 
   @Mixin Output output;
-  @Mixin RoundTrip roundTrip;
+  @Mixin RoundTripOption roundTrip;
   @Mixin FlowSampling flowSampling;
   @Mixin Like like;
   @Mixin PrepareOption prepare;
@@ -138,7 +138,7 @@ final class SimulateCommand implements Callable<Integer> {
     try (var record = new SimulationRecord(world, outDir)) {
       List<Event> evidence = simulate(world, setup, options, commands, record);
       record.write(evidence);
-      var night = new Night(world, List.of(evidence));
+      var night = new RunEvidence(world, List.of(evidence));
       summary = Audit.judge(night);
       page = ReportFiles.write(RunReport.of(night, summary), outDir);
     }
@@ -215,7 +215,7 @@ final class SimulateCommand implements Callable<Integer> {
       throws IOException {
     int vms = world.site().moving().size();
     try (Writer schedule = Files.newBufferedWriter(SCHEDULE.in(outDir));
-        var progress = new Progress()) {
+        var progress = new ProgressLine()) {
       var simulation = new Simulation(world, setup, schedule);
       simulation.script(commands, progress::note);
       if (faultGapS != null) {

@@ -19,7 +19,7 @@ import waves.control.proto.ToScheduler;
 import waves.net.ClusterFile;
 import waves.net.Connection;
 import waves.net.Credentials;
-import waves.net.Need;
+import waves.net.DialPriority;
 import waves.net.Redialer;
 import waves.net.Role;
 import waves.startup.TrainingCluster;
@@ -161,7 +161,11 @@ public final class Training {
             .context(peer -> peer.role() == Role.SCHEDULER);
     for (ClusterFile.Scheduler each : cluster.schedulers()) {
       Redialer.start(
-          context, null, each.agent(), Connection.handler(ToAgent.parser(), agent), Need.MOVING);
+          context,
+          null,
+          each.agent(),
+          Connection.handler(ToAgent.parser(), agent),
+          DialPriority.MOVING);
     }
     answered
         .completeOnTimeout(ToAgent.getDefaultInstance(), JOIN_PATIENCE_S, TimeUnit.SECONDS)

@@ -19,7 +19,7 @@ import waves.agent.HealthChecks;
 import waves.agent.HealthProbe;
 import waves.agent.HookProgram;
 import waves.agent.hypervisor.HypervisorDriver;
-import waves.agent.sflow.Collector;
+import waves.agent.sflow.SflowCollector;
 import waves.cli.common.ClusterOptions;
 import waves.cli.common.Exit;
 import waves.net.Address;
@@ -171,7 +171,7 @@ public sealed class AgentCommand implements Callable<Integer> permits LabAgentCo
   /** Another collector may have the usual port, and moves need no samples. */
   private void collectFlows(Agent agent) {
     try {
-      agent.collectFlows(sflow == null ? Collector.USUAL : Address.parse(sflow));
+      agent.collectFlows(sflow == null ? SflowCollector.USUAL : Address.parse(sflow));
     } catch (IOException | IllegalArgumentException e) {
       if (sflow != null) {
         throw new BadInput("--sflow %s: %s".formatted(sflow, e.getMessage()));
@@ -179,7 +179,7 @@ public sealed class AgentCommand implements Callable<Integer> permits LabAgentCo
       LoggerFactory.getLogger(Agent.class)
           .warn(
               "takes no flow samples; give another --sflow address={} cause=\"{}\"",
-              Collector.USUAL,
+              SflowCollector.USUAL,
               e.getMessage());
     }
   }

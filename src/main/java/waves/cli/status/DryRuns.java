@@ -52,7 +52,7 @@ public final class DryRuns {
   static void describe(Preview preview, double withinS, PrintWriter out) {
     List<Preview.PreviewedMove> moves = preview.moves();
     if (!moves.isEmpty()) {
-      var table = new Table<Preview.PreviewedMove>();
+      var table = new TextTable<Preview.PreviewedMove>();
       if (preview.turns() > 1) {
         table.number(
             preview.halls().isEmpty() ? "TURN" : "STAGE", move -> Integer.toString(move.turn()));

@@ -32,21 +32,21 @@ final class HostsCommand extends ClientCommand {
     return Exit.OK;
   }
 
-  private static Table<FleetHost> table() {
-    return new Table<FleetHost>()
+  private static TextTable<FleetHost> table() {
+    return new TextTable<FleetHost>()
         .text("HOST", FleetHost::host)
         .text("HALL", FleetHost::hall)
         .text("RACK", FleetHost::rack)
         .text("STATE", host -> host.state().name().toLowerCase(Locale.ROOT))
         .number("VMS", host -> Integer.toString(host.vms()))
-        .number("MEMORY_GIB", host -> Table.tenths(host.memoryBytes() / GIB))
+        .number("MEMORY_GIB", host -> TextTable.tenths(host.memoryBytes() / GIB))
         .number(
             "MEMORY_USED",
             host -> percent((double) host.usedMemoryBytes(), (double) host.memoryBytes()))
-        .number("FREE_GIB", host -> Table.tenths(host.freeMemoryBytes() / GIB))
-        .number("VCPUS", host -> Table.tenths(host.vcpus()))
+        .number("FREE_GIB", host -> TextTable.tenths(host.freeMemoryBytes() / GIB))
+        .number("VCPUS", host -> TextTable.tenths(host.vcpus()))
         .number("VCPUS_USED", host -> percent(host.usedVcpus(), host.vcpus()))
-        .number("FREE_VCPUS", host -> Table.tenths(host.freeVcpus()))
+        .number("FREE_VCPUS", host -> TextTable.tenths(host.freeVcpus()))
         .text("DRAIN", host -> Objects.toString(host.drain(), ""));
   }
 

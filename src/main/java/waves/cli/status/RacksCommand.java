@@ -44,7 +44,9 @@ final class RacksCommand extends ClientCommand {
                   + " hosts, see: waves drains");
     }
     Map<String, List<RackStatus>> byHall = new LinkedHashMap<>();
-    byHall.put(racks.getFirst().hosts().getFirst().hall(), racks);
+    byHall.put(
+        racks.stream().flatMap(rack -> rack.hosts().stream()).findFirst().orElseThrow().hall(),
+        racks);
     for (DrainStatus drain : hall == null ? client.drains() : List.<DrainStatus>of()) {
       if (drain.hall() instanceof String drained
           && drain.state() != DrainStatus.State.ENDED

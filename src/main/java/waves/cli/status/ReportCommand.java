@@ -11,14 +11,14 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import waves.audit.Audit;
-import waves.audit.Night;
+import waves.audit.RunEvidence;
 import waves.cli.common.ClusterOptions;
 import waves.cli.common.Exit;
 import waves.cli.text.RunReport;
 import waves.report.Report;
 import waves.report.ReportFiles;
 import waves.scheduler.api.ApiClient;
-import waves.scheduler.view.NightReport;
+import waves.scheduler.view.EvacuationReport;
 import waves.site.BadInput;
 import waves.site.Json;
 
@@ -84,14 +84,14 @@ final class ReportCommand implements Callable<Integer> {
         throw new BadInput(
             "give either RUN, for the audit's record, or --cluster, for the schedulers'");
       }
-      Night night = Audit.read(runDir);
+      RunEvidence night = Audit.read(runDir);
       int number = evacuation == null ? 1 : evacuation;
       return RunReport.of(night.evacuation(number), Audit.judge(night, number));
     }
     try (ApiClient client = cluster.connect()) {
       return drain != null
           ? client.reportOfDrain(drain)
-          : NightReport.of(evacuation == null ? client.night() : client.night(evacuation));
+          : EvacuationReport.of(evacuation == null ? client.night() : client.night(evacuation));
     }
   }
 }

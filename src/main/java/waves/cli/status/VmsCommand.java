@@ -39,16 +39,16 @@ final class VmsCommand extends ClientCommand {
     return Exit.OK;
   }
 
-  private static Table<FleetVm> table() {
-    return new Table<FleetVm>()
+  private static TextTable<FleetVm> table() {
+    return new TextTable<FleetVm>()
         .text("VM", FleetVm::vm)
         .text("HOST", FleetVm::host)
         .text("HALL", FleetVm::hall)
         .text("RACK", FleetVm::rack)
         .text("STATE", vm -> vm.state().name().toLowerCase(Locale.ROOT))
         .text("POWER", VmsCommand::power)
-        .number("MEMORY_GIB", vm -> Table.tenths(vm.memoryBytes() / GIB))
-        .number("VCPUS", vm -> Table.tenths(vm.vcpus()))
+        .number("MEMORY_GIB", vm -> TextTable.tenths(vm.memoryBytes() / GIB))
+        .number("VCPUS", vm -> TextTable.tenths(vm.vcpus()))
         .text("APP", FleetVm::app)
         .text("GROUP", FleetVm::group)
         .text("MOVING_TO", vm -> Objects.toString(vm.movingTo(), ""));

@@ -3,7 +3,7 @@ package waves.cli.steer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import waves.cli.common.Progress;
+import waves.cli.common.ProgressLine;
 import waves.cli.common.Watch;
 import waves.cli.status.DisksCommand;
 import waves.cli.status.StatusText;
@@ -29,7 +29,7 @@ final class PrepareWatch {
   }
 
   DiskStatus follow() throws IOException, InterruptedException {
-    try (var progress = new Progress()) {
+    try (var progress = new ProgressLine()) {
       for (; ; Thread.sleep(LOOK_EVERY)) {
         try {
           Status status = client.status();
@@ -45,7 +45,7 @@ final class PrepareWatch {
     }
   }
 
-  private boolean haveListed(String hall, Progress progress) throws IOException {
+  private boolean haveListed(String hall, ProgressLine progress) throws IOException {
     List<String> unheard =
         client.hosts().stream()
             .filter(host -> host.hall().equals(hall) && host.vms() > 0)
@@ -58,7 +58,7 @@ final class PrepareWatch {
     return unheard.isEmpty() && client.measurements().uncheckedHosts() == 0;
   }
 
-  private static boolean isComplete(DiskStatus disks, Progress progress) {
+  private static boolean isComplete(DiskStatus disks, ProgressLine progress) {
     if (disks.seeded() + disks.blocked() != disks.vms()) {
       progress.update(1 - disks.leftBytes() / Math.max(1, disks.bytes()), DisksCommand.line(disks));
       return false;

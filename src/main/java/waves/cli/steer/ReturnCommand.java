@@ -15,7 +15,7 @@ import waves.cli.common.When;
 import waves.cli.status.DrainsCommand;
 import waves.cli.status.StatusCommand;
 import waves.cli.status.SteeringCommand;
-import waves.control.ledger.rows.HostDrains;
+import waves.control.ledger.rows.NamedRequests;
 import waves.control.proto.Command.Builder;
 import waves.control.proto.Evacuate;
 import waves.planner.work.Goal;
@@ -69,7 +69,7 @@ final class ReturnCommand extends SteeringCommand {
         .follow(() ->
             name == null
                 ? StatusCommand.frame(client.status(), new AcceptUnknown())
-                : DrainsCommand.frame(client.drain(HostDrains.returnOf(name))));
+                : DrainsCommand.frame(client.drain(NamedRequests.returnOf(name))));
   }
 
   /** The drain whose VMs are to return, or null for the evacuation's. */
@@ -89,7 +89,7 @@ final class ReturnCommand extends SteeringCommand {
             .filter(one ->
                 one.state() != DrainStatus.State.ENDED
                     || !status.fromHall().equals(one.hall())
-                    || names.contains(HostDrains.returnOf(one.name())))
+                    || names.contains(NamedRequests.returnOf(one.name())))
             .map(DrainStatus::name)
             .findFirst()
             .orElse(null);

@@ -19,7 +19,7 @@ import waves.site.Site;
 import waves.site.SiteWriter;
 import waves.site.Times;
 import waves.site.imports.Export;
-import waves.site.imports.Layout;
+import waves.site.imports.ImportLayout;
 import waves.site.imports.SiteImport;
 
 /** What an operator adds to any export to make it a site. */
@@ -83,14 +83,14 @@ final class ImportOptions {
     NewFolder.require(out);
     Consumer<String> notes = spec.commandLine().getErr()::println;
     var layout =
-        new Layout(
+        new ImportLayout(
             from,
             to,
             linkGbps.stream().map(gbps -> gbps * GBPS).toList(),
             hostGbps * GBPS,
             rackGbps * GBPS,
             Times.seconds(within),
-            racks == null ? Map.of() : Layout.readRacks(racks, notes));
+            racks == null ? Map.of() : ImportLayout.readRacks(racks, notes));
     Site site = SiteImport.of(export, layout, notes);
     SiteWriter.write(site, out);
     var made = new Made(out.toString(), site.moving().size(), site.hosts().size());

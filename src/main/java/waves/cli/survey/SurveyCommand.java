@@ -25,7 +25,7 @@ import waves.cli.common.Ahead;
 import waves.cli.common.Exit;
 import waves.cli.common.NewFolder;
 import waves.cli.common.Overwrite;
-import waves.cli.common.Progress;
+import waves.cli.common.ProgressLine;
 import waves.cli.status.StatusText;
 import waves.cli.status.SteeringCommand;
 import waves.cli.text.PlanText;
@@ -324,7 +324,7 @@ final class SurveyCommand extends SteeringCommand {
   private static Assessment await(Ahead<Assessment> planning, int vms)
       throws IOException, InterruptedException {
     long began = System.nanoTime();
-    try (Progress progress = new Progress()) {
+    try (ProgressLine progress = new ProgressLine()) {
       while (!planning.endsWithin(PERIOD)) {
         long seconds = Duration.ofNanos(System.nanoTime() - began).toSeconds();
         progress.update(1, "surveyed; planning %,d VMs, for %d s so far".formatted(vms, seconds));
@@ -352,7 +352,7 @@ final class SurveyCommand extends SteeringCommand {
     long began = System.nanoTime();
     int most = -1;
     int quiet = 0;
-    try (Progress progress = new Progress()) {
+    try (ProgressLine progress = new ProgressLine()) {
       while (true) {
         Measurements now = client.measurements();
         int guests = fresh(now);
@@ -366,7 +366,9 @@ final class SurveyCommand extends SteeringCommand {
         }
         progress.update(
             (double) guests / Math.max(1, now.wanted()),
-            "%,d of %,d guests measured".formatted(guests, now.wanted()));
+            "%,d of %,d guests measured%s"
+                .formatted(
+                    guests, now.wanted(), counted ? "" : "; waiting for the links' counters"));
         Thread.sleep(PERIOD);
       }
     }

@@ -10,7 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import waves.cli.common.Progress;
+import waves.cli.common.ProgressLine;
 import waves.cli.status.StatusText;
 import waves.control.flows.SampleQuality;
 import waves.planner.assessment.Assessment;
@@ -42,7 +42,7 @@ record TrafficSurvey(Coverage coverage, List<FoundGroup> foundGroups) {
   static SampledFlows precise(ApiClient client, double longestS)
       throws IOException, InterruptedException {
     long began = System.nanoTime();
-    try (Progress progress = new Progress()) {
+    try (ProgressLine progress = new ProgressLine()) {
       while (true) {
         SampledFlows now = client.traffic();
         SampleQuality quality = now.coverage().quality();

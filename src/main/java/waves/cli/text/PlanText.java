@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import waves.planner.assessment.Answer;
 import waves.planner.assessment.Assessment;
 import waves.planner.assessment.Assessment.Group;
 import waves.planner.assessment.Assessment.WaveView;
+import waves.planner.assessment.FitAnswer;
 import waves.planner.assessment.Headers;
 import waves.planner.work.Blocked;
 import waves.report.PlanReport;
@@ -140,7 +140,7 @@ public final class PlanText {
   }
 
   private static String verdict(Assessment plan) {
-    if (plan.answer() == Answer.NOT_KNOWN) {
+    if (plan.answer() == FitAnswer.NOT_KNOWN) {
       return "Not known whether it fits";
     } else if (!plan.fits()) {
       return "Does not fit";

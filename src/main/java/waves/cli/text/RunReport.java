@@ -12,14 +12,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.audit.GuestHistory;
 import waves.audit.GuestHistory.Pause;
-import waves.audit.Night;
+import waves.audit.PromiseVerdict;
+import waves.audit.RunEvidence;
 import waves.audit.Summary;
 import waves.audit.Timeline;
-import waves.audit.Verdict;
 import waves.audit.evidence.Event;
 import waves.cli.common.Exit;
 import waves.report.BurnDown;
-import waves.report.Figures;
 import waves.report.LinkUse;
 import waves.report.Notice;
 import waves.report.Rack;
@@ -30,6 +29,7 @@ import waves.report.Report.Heading;
 import waves.report.Report.Promise;
 import waves.report.Report.Source;
 import waves.report.Report.Tone;
+import waves.report.ReportFigures;
 import waves.report.VmRow;
 import waves.report.Wave;
 import waves.site.Link;
@@ -40,17 +40,17 @@ import waves.site.Times;
 public final class RunReport {
   private static final int MOST_HAPPENINGS = 2000;
 
-  private final Night night;
+  private final RunEvidence night;
   private final Timeline timeline;
   private final Summary summary;
 
-  private RunReport(Night night, Summary summary) {
+  private RunReport(RunEvidence night, Summary summary) {
     this.night = night;
     this.timeline = new Timeline(night);
     this.summary = summary;
   }
 
-  public static Report of(Night night, Summary summary) {
+  public static Report of(RunEvidence night, Summary summary) {
     return new RunReport(night.evacuation(1), summary).report();
   }
 
@@ -108,21 +108,23 @@ public final class RunReport {
     int left = summary.blocked().size();
     String verdict =
         left > 0
-            ? Figures.count(left) + " left in the hall"
+            ? ReportFigures.count(left) + " left in the hall"
             : summary.late() ? "Emptied, late" : "Emptied in time";
     int undrained = hostDrains().mapToInt(drain -> drain.blocked().size()).sum();
     boolean evacuated =
         hostDrains().findAny().isEmpty() || hostDrains().count() < summary.drains().size();
     if (undrained > 0) {
       verdict =
-          (evacuated ? verdict + "; " : "") + Figures.count(undrained) + " left on drained hosts";
+          (evacuated ? verdict + "; " : "")
+              + ReportFigures.count(undrained)
+              + " left on drained hosts";
     } else if (!evacuated) {
       verdict = "Drained";
     }
     int moved = evacuated ? summary.moved() : hostDrains().mapToInt(Summary.Drain::moved).sum();
     left = evacuated ? left : undrained;
     if (!summary.allHeld()) {
-      boolean broken = summary.promises().containsValue(Verdict.BROKEN);
+      boolean broken = summary.promises().containsValue(PromiseVerdict.BROKEN);
       verdict += broken ? "; a promise broke" : "; a promise is unknown";
     }
     return new Heading(
@@ -181,14 +183,14 @@ public final class RunReport {
       String ratio = "%.3f× %s".formatted(summary.ratio(), Times.words(summary.floorS()));
       figures.add(new Figure("Time over floor", ratio));
     }
-    figures.addAll(Figures.costs(vms, summary.linkGb() * 1e9));
+    figures.addAll(ReportFigures.costs(vms, summary.linkGb() * 1e9));
     if (summary.prepareS() + summary.prepareTb() > 0) {
       figures.add(
           new Figure(
               "Preparation",
               "%s, ready in %s"
                   .formatted(
-                      Figures.memory(summary.prepareTb() * 1e12),
+                      ReportFigures.memory(summary.prepareTb() * 1e12),
                       Times.words(summary.prepareS()))));
     }
     if (summary.referredShare() > 0) {
@@ -197,7 +199,7 @@ public final class RunReport {
               "Memory sent as references", "%.0f%%".formatted(100 * summary.referredShare())));
     }
     if (summary.diskTb() > 0) {
-      figures.add(new Figure("Disks in the night", Figures.memory(summary.diskTb() * 1e12)));
+      figures.add(new Figure("Disks in the night", ReportFigures.memory(summary.diskTb() * 1e12)));
     }
     figures.add(
         new Figure(
@@ -274,7 +276,7 @@ public final class RunReport {
     return constant.name().toLowerCase(Locale.ROOT).replace('_', ' ');
   }
 
-  private static Tone tone(Verdict verdict) {
+  private static Tone tone(PromiseVerdict verdict) {
     return switch (verdict) {
       case HELD -> Tone.GOOD;
       case UNKNOWN -> Tone.WARNING;

@@ -1,6 +1,6 @@
 package waves.control.host;
 
-import waves.control.Gaps;
+import waves.control.ClockGaps;
 import waves.control.Timing;
 import waves.control.proto.Attempt;
 import waves.control.proto.AttemptReport;
@@ -40,7 +40,7 @@ final class Destination extends Side {
   private boolean foundRunning;
   private boolean refusedGuest;
   private boolean hostAtFault;
-  private final Gaps whileHeld = new Gaps(2 * READ_CLOCK_S);
+  private final ClockGaps whileHeld = new ClockGaps(2 * READ_CLOCK_S);
   private double readClockAtS = NEVER;
 
   Destination(Attempt attempt, boolean adopted, HostEffects effects) {
@@ -243,7 +243,7 @@ final class Destination extends Side {
   }
 
   @Override
-  void carriedOut(Task task, Answer answer, double nowS) {
+  void carriedOut(Task task, HypervisorAnswer answer, double nowS) {
     if (task == Task.RESUME) {
       resumed(answer, nowS);
     } else if (keepsGuest()) {
@@ -253,27 +253,28 @@ final class Destination extends Side {
     }
   }
 
-  private void resumed(Answer answer, double nowS) {
-    if (answer.kind() == Answer.Kind.REFUSED || answer.kind() == Answer.Kind.FOREIGN) {
+  private void resumed(HypervisorAnswer answer, double nowS) {
+    if (answer.kind() == HypervisorAnswer.Kind.REFUSED
+        || answer.kind() == HypervisorAnswer.Kind.FOREIGN) {
       mayHaveRun &= mayHaveRunBeforeResume;
     }
-    if (answer.kind() == Answer.Kind.REFUSED) {
+    if (answer.kind() == HypervisorAnswer.Kind.REFUSED) {
       refusal = "its hypervisor refused to run the guest: " + answer.cause();
       refusedAfterOrder = mayHaveRun;
     }
     if (!keepsGuest()) {
       advance(nowS);
-    } else if (answer.kind() == Answer.Kind.DONE) {
+    } else if (answer.kind() == HypervisorAnswer.Kind.DONE) {
       finish(nowS);
-    } else if (answer.kind() == Answer.Kind.REFUSED && !mayHaveRun) {
+    } else if (answer.kind() == HypervisorAnswer.Kind.REFUSED && !mayHaveRun) {
       offerBack(refusal, nowS + AFTER_REFUSAL_S);
     } else {
       retryLater(nowS);
     }
   }
 
-  private void droppedRefusedCopy(Answer answer, double nowS) {
-    if (answer.kind() == Answer.Kind.FOREIGN) {
+  private void droppedRefusedCopy(HypervisorAnswer answer, double nowS) {
+    if (answer.kind() == HypervisorAnswer.Kind.FOREIGN) {
       mayHaveRun = true;
       refusedAfterOrder = true;
       advance(nowS);

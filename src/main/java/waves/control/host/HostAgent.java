@@ -66,7 +66,7 @@ public final class HostAgent {
 
   /** What exists once the log has named the incarnation. */
   private record Member(
-      long era, long incarnation, Reporter reporter, Census census, BookingKeeper bookings) {}
+      long era, long incarnation, Reporter reporter, GuestCensus census, BookingKeeper bookings) {}
 
   /**
    * Makes an agent that has yet to start.
@@ -224,7 +224,7 @@ public final class HostAgent {
               welcome.getEra(),
               incarnation,
               new Reporter(welcome.getEra(), incarnation, sides, effects),
-              new Census(incarnation, effects, programs, nowS),
+              new GuestCensus(incarnation, effects, programs, nowS),
               new BookingKeeper(incarnation, welcome.getBookings(), effects, nowS));
       guestsAtJoin = Set.copyOf(welcome.getGuestsList());
       welcome.getProgramsOwedList().forEach(programs::owe);
@@ -266,14 +266,14 @@ public final class HostAgent {
 
   private void take(Attempt attempt, Member self, boolean mayAdopt, double nowS) {
     Side known = sides.get(attempt.getId());
-    if (known != null && !(known instanceof Witness)) {
+    if (known != null && !(known instanceof UndecidedSide)) {
       if (!(attempt.getDoubted() && known instanceof Source && known.step == Step.READY)) {
         change(known, side -> side.learn(attempt.getOutcome(), nowS), nowS);
       }
       return;
     }
     Side begun =
-        known instanceof Witness witness
+        known instanceof UndecidedSide witness
             ? sides.relieve(witness, attempt)
             : sides.begin(attempt, self.incarnation(), mayAdopt);
     if (begun != null) {
@@ -656,7 +656,7 @@ public final class HostAgent {
     }
   }
 
-  public void carriedOut(long attempt, Answer answer, double nowS) {
+  public void carriedOut(long attempt, HypervisorAnswer answer, double nowS) {
     answer(attempt, side -> side.hear(answer, nowS), nowS);
   }
 

@@ -12,7 +12,7 @@ import waves.control.proto.Step;
  * fate outstanding, and works out the next from the outcome alone, so a repeat does no harm. An
  * outcome may be days old, so it touches only a copy that the hypervisor proves the attempt's own.
  */
-abstract sealed class Side permits Source, Destination, Witness {
+abstract sealed class Side permits Source, Destination, UndecidedSide {
   static final double NEVER = Double.POSITIVE_INFINITY;
   private static final double RETRY_S = 0.25;
 
@@ -131,10 +131,10 @@ abstract sealed class Side permits Source, Destination, Witness {
     inspected(holding, nowS);
   }
 
-  final void hear(Answer answer, double nowS) {
+  final void hear(HypervisorAnswer answer, double nowS) {
     Task task = awaited;
     awaited = null;
-    trouble = answer.kind() == Answer.Kind.FOREIGN ? "" : answer.cause();
+    trouble = answer.kind() == HypervisorAnswer.Kind.FOREIGN ? "" : answer.cause();
     if (task != null) {
       carriedOut(task, answer, nowS);
     }
@@ -165,8 +165,8 @@ abstract sealed class Side permits Source, Destination, Witness {
   }
 
   /** Takes an answer in that clearing up, and returns whether it is over. */
-  final boolean gaveUpCopy(Task task, Answer answer, double nowS) {
-    if (answer.kind() != Answer.Kind.DONE) {
+  final boolean gaveUpCopy(Task task, HypervisorAnswer answer, double nowS) {
+    if (answer.kind() != HypervisorAnswer.Kind.DONE) {
       retryLater(nowS);
     } else if (task == Task.SETTLE) {
       return true;
@@ -219,7 +219,7 @@ abstract sealed class Side permits Source, Destination, Witness {
 
   abstract void inspected(Holding holding, double nowS);
 
-  abstract void carriedOut(Task task, Answer answer, double nowS);
+  abstract void carriedOut(Task task, HypervisorAnswer answer, double nowS);
 
   /** Whether the attempt may have stopped a running guest here. */
   boolean mayHaveStopped() {

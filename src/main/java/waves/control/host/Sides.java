@@ -70,7 +70,7 @@ final class Sides {
    * Replaces a witness once the attempt is no longer doubted, and returns null until then. One that
    * awaits an answer stays, or its successor would take that answer for its own.
    */
-  @Nullable Side relieve(Witness witness, Attempt attempt) {
+  @Nullable Side relieve(UndecidedSide witness, Attempt attempt) {
     if (attempt.getDoubted() || witness.busy()) {
       return null;
     }
@@ -81,7 +81,7 @@ final class Sides {
   private Side add(Attempt attempt, boolean adopted) {
     Side side =
         attempt.getDoubted()
-            ? new Witness(attempt, effects)
+            ? new UndecidedSide(attempt, effects)
             : attempt.getSource().equals(host)
                 ? new Source(attempt, adopted, effects)
                 : new Destination(attempt, adopted, effects);

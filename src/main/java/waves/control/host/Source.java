@@ -67,7 +67,7 @@ final class Source extends Side {
   private boolean looksForOffer;
   private boolean takesBack;
 
-  final Meter meter;
+  final SlowdownMeter meter;
 
   private final Throttle throttle = new Throttle();
   private boolean heldBack;
@@ -90,7 +90,7 @@ final class Source extends Side {
   Source(Attempt attempt, boolean adopted, HostEffects effects) {
     super(attempt, adopted, effects);
     started = adopted;
-    meter = new Meter(attempt.getId());
+    meter = new SlowdownMeter(attempt.getId());
     if (!adopted) {
       effects.assigned(attempt);
     }
@@ -467,21 +467,21 @@ final class Source extends Side {
   }
 
   @Override
-  void carriedOut(Task task, Answer answer, double nowS) {
+  void carriedOut(Task task, HypervisorAnswer answer, double nowS) {
     if (task == Task.RELEASE) {
       hearRelease(answer, nowS);
     } else if (outcome == Outcome.LANDED) {
       step = gaveUpCopy(task, answer, nowS) ? Step.DONE : step;
     } else if (task != Task.SETTLE) {
       advance(nowS);
-    } else if (answer.kind() == Answer.Kind.DONE) {
+    } else if (answer.kind() == HypervisorAnswer.Kind.DONE) {
       step = Step.DONE;
     } else {
       retryLater(nowS);
     }
   }
 
-  private void hearRelease(Answer answer, double nowS) {
+  private void hearRelease(HypervisorAnswer answer, double nowS) {
     switch (answer.kind()) {
       case DONE -> {
         copy = GuestState.RUNNING;

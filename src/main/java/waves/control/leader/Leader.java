@@ -28,21 +28,21 @@ import waves.control.leader.grants.LogSpeed;
 import waves.control.leader.grants.LoweredBudgets;
 import waves.control.leader.grants.Prover;
 import waves.control.leader.grants.UsageRecorder;
-import waves.control.leader.leases.Flight;
+import waves.control.leader.leases.LeaderAttempt;
 import waves.control.leader.leases.LeaseTrace;
 import waves.control.leader.leases.Leases;
 import waves.control.leader.leases.LinkAccount;
 import waves.control.leader.leases.Reports;
 import waves.control.leader.leases.Session;
 import waves.control.leader.log.DiskRecorder;
-import waves.control.leader.log.Outbox;
+import waves.control.leader.log.SubmittedEntries;
 import waves.control.leader.moves.Canaries;
-import waves.control.leader.moves.Flights;
+import waves.control.leader.moves.DirectiveRunner;
 import waves.control.leader.moves.InheritedMoves;
+import waves.control.leader.moves.LeaderAttempts;
 import waves.control.leader.moves.Resolutions;
 import waves.control.leader.moves.Restrictions;
 import waves.control.leader.moves.RightOfWay;
-import waves.control.leader.moves.Steering;
 import waves.control.leader.moves.StopGate;
 import waves.control.leader.moves.Supervisor;
 import waves.control.leader.moves.Switchovers;
@@ -107,13 +107,13 @@ public final class Leader {
   private final SequencedSet<Session> toGrant = new LinkedHashSet<>();
   private final Set<Runnable> unanswered = new LinkedHashSet<>();
   private final ClockCheck clock = new ClockCheck();
-  private final Outbox outbox;
+  private final SubmittedEntries outbox;
   private final DiskRecorder disks;
   private final Leases leases;
   private final AgentRegistry registry;
   private final RackCheck rackCheck;
   private final EmptiedHosts emptied;
-  private final Flights flights;
+  private final LeaderAttempts flights;
   private final Seeder seeder;
   private final Prover prover;
   private final BookingTracker bookings;
@@ -121,9 +121,10 @@ public final class Leader {
   private final LoweredBudgets budgets;
   private final Granter granter;
   private final StopGate gate;
+  private final ListingWait listingWait;
   private final RightOfWay rightOfWay;
   private final Switchovers switchovers;
-  private final Steering steering;
+  private final DirectiveRunner steering;
   private final Resolutions resolutions;
   private final WallClockCheck wallClock;
   private final UsageRecorder usage;
@@ -141,7 +142,7 @@ public final class Leader {
   private double nextRoundAtS;
   private double nextSteerAtS;
   private boolean steerDue;
-  private double wakeAtS = Flight.NEVER;
+  private double wakeAtS = LeaderAttempt.NEVER;
 
   /**
    * @param ledger has what the log has committed
@@ -149,7 +150,7 @@ public final class Leader {
   public Leader(
       long term,
       Ledger ledger,
-      Outbox.Log log,
+      SubmittedEntries.Log log,
       Tuning tuning,
       Function<ClusterView, Dispatcher> dispatchers,
       SchedulerEffects effects,
@@ -159,12 +160,12 @@ public final class Leader {
     this.ledger = ledger;
     this.effects = effects;
     var inherited = new InheritedMoves();
-    outbox = new Outbox(term, log, effects, inherited::unconfirmed);
+    outbox = new SubmittedEntries(term, log, effects, inherited::unconfirmed);
     disks = new DiskRecorder(ledger, outbox, effects);
     leases = new Leases(tuning, toGrant, effects::faulted, nowS);
     registry = new AgentRegistry(term, ledger, outbox, effects, toGrant, nowS);
     var speed = new LogSpeed();
-    flights = new Flights(term, ledger, outbox, leases, registry, speed, toGrant, effects);
+    flights = new LeaderAttempts(term, ledger, outbox, leases, registry, speed, toGrant, effects);
     prover = new Prover(outbox, leases, speed, toGrant, () -> roundSoon(Urgency.FOLLOW_UP));
     bookings = new BookingTracker(ledger, outbox, registry, prover, effects, nowS);
     rackCheck = new RackCheck(ledger, registry, bookings::witness, effects);
@@ -174,6 +175,7 @@ public final class Leader {
     budgets = new LoweredBudgets(ledger, leases, flights.all(), toGrant);
     granter = new Granter(term, ledger, leases, seeder.reads(), budgets, registry.gaps, effects);
     gate = flights.gate();
+    listingWait = new ListingWait(gate, registry::listingsDue);
     rightOfWay = flights.rightOfWay();
     wallClock = new WallClockCheck(ledger, registry, effects);
     switchovers =
@@ -189,7 +191,8 @@ public final class Leader {
             toGrant,
             effects::epochMs,
             nowS);
-    steering = new Steering(ledger, outbox, registry, flights, switchovers, toGrant, effects);
+    steering =
+        new DirectiveRunner(ledger, outbox, registry, flights, switchovers, toGrant, effects);
     resolutions = new Resolutions(ledger, registry, flights, nowS);
     usage = new UsageRecorder(ledger, outbox, leases);
     announcer = new Announcer(ledger, outbox, registry, rackCheck, nowS);
@@ -248,9 +251,12 @@ public final class Leader {
         seeder.indexer().lookAgain();
       }
     }
-    Outbox.Then then = outbox.take(term, entry);
+    SubmittedEntries.Then then = outbox.take(term, entry);
     if (then != null) {
       then.run(applied, nowS);
+    }
+    if (entry.getCommand().hasSurvey()) {
+      listingWait.begin(nowS);
     }
     if (entry.hasCommand()
         || entry.hasJoined()
@@ -308,7 +314,7 @@ public final class Leader {
   /** Stops no more guests, and says when none is stopped. */
   public void windDown(Runnable ready, double nowS) {
     endHandOver();
-    handOver = gate.hold((_, _) -> ready.run(), Flight.NEVER, nowS);
+    handOver = gate.hold((_, _) -> ready.run(), LeaderAttempt.NEVER, nowS);
   }
 
   /** Ends a {@link #windDown}. */
@@ -429,7 +435,7 @@ public final class Leader {
           unanswered.remove(giveUp);
           replyTo.accept(reply);
         };
-    Outbox.Then answer =
+    SubmittedEntries.Then answer =
         (applied, atS) ->
             budgets.answer(command, Objects.requireNonNull(applied.reply()), done, atS);
     if (EmptiedHosts.needsRound(command)) {
@@ -449,8 +455,8 @@ public final class Leader {
         nowS);
   }
 
-  private void submit(Entry.Builder entry, Outbox.Then reply, double nowS) {
-    Outbox.Then answer = resolutions.check(entry, reply, nowS);
+  private void submit(Entry.Builder entry, SubmittedEntries.Then reply, double nowS) {
+    SubmittedEntries.Then answer = resolutions.check(entry, reply, nowS);
     boolean judged =
         restriction(entry) != null
             && flights.undecided().stream()
@@ -475,7 +481,7 @@ public final class Leader {
         nowS);
   }
 
-  private void submitJudged(Entry.Builder entry, Outbox.Then then, double nowS) {
+  private void submitJudged(Entry.Builder entry, SubmittedEntries.Then then, double nowS) {
     if (restriction(entry) instanceof Restriction change
         && planner.ask(dispatcher -> dispatcher.objection(change, nowS)) instanceof String why) {
       entry.setVeto(why);
@@ -598,9 +604,10 @@ public final class Leader {
 
   /** One round of decisions. Stopped guests come first, and depend on nothing that follows. */
   public void wake(double nowS) {
-    wakeAtS = Flight.NEVER;
+    wakeAtS = LeaderAttempt.NEVER;
     leases.watchClock(nowS);
     double dueAtS = switchovers.decide(flights.undecided(), nowS);
+    listingWait.review(nowS);
     gate.review(nowS);
     boolean tick = nowS >= tickAtS;
     double gapS = ROUND_GAP_S + ROUND_GAP_PER_MOVE_S * flights.undecided().size();
@@ -642,7 +649,8 @@ public final class Leader {
     trace.ifPresent(LeaseTrace::reportChanges);
     wakeBy(
         Math.min(
-            Math.min(tickAtS, dueAtS), steerDue && !steeringWaits ? nextSteerAtS : Flight.NEVER));
+            Math.min(tickAtS, dueAtS),
+            steerDue && !steeringWaits ? nextSteerAtS : LeaderAttempt.NEVER));
   }
 
   private void tick(double nowS) {
@@ -671,7 +679,7 @@ public final class Leader {
       return;
     }
     long epochMs = effects.epochMs();
-    for (Flight flight : flights.undecided()) {
+    for (LeaderAttempt flight : flights.undecided()) {
       flight.checkHosts(nowS);
       flight.held = flights.holds(ledger.fleet().get(flight.vm.name()), epochMs);
     }

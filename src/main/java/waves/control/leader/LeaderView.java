@@ -19,15 +19,15 @@ import waves.control.leader.agents.AgentRegistry;
 import waves.control.leader.agents.BookingTracker;
 import waves.control.leader.grants.LoweredBudgets;
 import waves.control.leader.impediments.Misfit;
-import waves.control.leader.leases.Delivery;
-import waves.control.leader.leases.Flight;
+import waves.control.leader.leases.DeliveryWatch;
+import waves.control.leader.leases.LeaderAttempt;
 import waves.control.leader.leases.Leases;
 import waves.control.leader.leases.LinkAccount;
 import waves.control.leader.moves.Doubt;
-import waves.control.leader.moves.Flights;
 import waves.control.leader.moves.HypervisorTimes;
+import waves.control.leader.moves.LeaderAttempts;
 import waves.control.leader.poweroff.Evidence;
-import waves.control.leader.poweroff.Witnesses;
+import waves.control.leader.poweroff.EvidenceRound;
 import waves.control.leader.seeds.SeedFacts;
 import waves.control.leader.seeds.SeedFinding;
 import waves.control.leader.seeds.Seeder;
@@ -40,8 +40,8 @@ import waves.control.proto.Listing;
 import waves.control.proto.Outcome;
 import waves.control.proto.Step;
 import waves.planner.PlanInput;
+import waves.planner.api.AttemptView;
 import waves.planner.api.Dispatcher;
-import waves.planner.api.Move;
 import waves.planner.cost.Backlog;
 import waves.planner.cost.Exclusives;
 import waves.planner.cost.Impediments;
@@ -51,8 +51,8 @@ import waves.site.Store;
 public final class LeaderView {
   private final Ledger ledger;
   private final AgentRegistry registry;
-  private final Supplier<Witnesses> witnesses;
-  private final Flights flights;
+  private final Supplier<EvidenceRound> witnesses;
+  private final LeaderAttempts flights;
   private final Leases leases;
   private final Seeder seeder;
   private final BookingTracker bookings;
@@ -97,8 +97,8 @@ public final class LeaderView {
   LeaderView(
       Ledger ledger,
       AgentRegistry registry,
-      Supplier<Witnesses> witnesses,
-      Flights flights,
+      Supplier<EvidenceRound> witnesses,
+      LeaderAttempts flights,
       Leases leases,
       Seeder seeder,
       BookingTracker bookings,
@@ -169,7 +169,7 @@ public final class LeaderView {
   }
 
   /** The undecided attempts, oldest first. */
-  public Collection<Move> moves() {
+  public Collection<AttemptView> moves() {
     return Collections.unmodifiableCollection(flights.undecided());
   }
 
@@ -182,7 +182,7 @@ public final class LeaderView {
     return attempt.getStoppedEpochMs() != 0 && source != Step.FAILED && source != Step.DONE;
   }
 
-  private Unsettled unsettled(Flight flight) {
+  private Unsettled unsettled(LeaderAttempt flight) {
     Attempt attempt = flight.attempt;
     Hindrance hindrance = hindrance(flight);
     boolean stopped =
@@ -199,7 +199,7 @@ public final class LeaderView {
               case LANDED, UNRECOGNIZED -> false;
             };
     double knownS = Math.min(flight.switchover.stoppedAtS(), flight.switchover.unansweredSinceS());
-    double sinceS = knownS < Flight.NEVER ? knownS : flight.seenAtS;
+    double sinceS = knownS < LeaderAttempt.NEVER ? knownS : flight.seenAtS;
     return new Unsettled(
         attempt,
         flight.reports.sourceStep(),
@@ -209,7 +209,7 @@ public final class LeaderView {
   }
 
   /** That of the host which should run the guest comes first. */
-  private Hindrance hindrance(Flight flight) {
+  private Hindrance hindrance(LeaderAttempt flight) {
     if (flight.attempt.getDoubted()) {
       Doubt doubt = Doubt.of(flight, ledger);
       boolean noCopy = doubt.source() == Doubt.Held.NOTHING;
@@ -219,12 +219,13 @@ public final class LeaderView {
     String destination = flight.reports.destination().getTrouble();
     GuestState copy = flight.reports.source().getCopy();
     boolean unanswered =
-        flight.switchover.unansweredSinceS() < Flight.NEVER
+        flight.switchover.unansweredSinceS() < LeaderAttempt.NEVER
             && flight.sender.silentS(nowS) > 2 * Timing.REPORT_S;
     boolean uncommitted = flight.undecided() || flight.attempt.getOutcome() == Outcome.ABORTED;
     if (unanswered || (uncommitted && flight.reports.stoppedUnheard())) {
       return new Hindrance("", GuestState.UNKNOWN, true);
-    } else if (flight.undecided() && flight.delivery.stuckAt() instanceof Delivery.Layer layer) {
+    } else if (flight.undecided()
+        && flight.delivery.stuckAt() instanceof DeliveryWatch.Layer layer) {
       return new Hindrance(layer.words(flight), GuestState.UNKNOWN, false);
     } else if (!source.isEmpty() && flight.attempt.getOutcome() != Outcome.COMMITTED) {
       return new Hindrance("On %s: %s".formatted(flight.sender.host, source), copy, false);
@@ -360,7 +361,7 @@ public final class LeaderView {
         .toList();
   }
 
-  private static boolean flowsOn(Flight flight, LinkAccount link) {
+  private static boolean flowsOn(LeaderAttempt flight, LinkAccount link) {
     return flight.lease.crosses(
         link, lane -> lane.targetBytesPerS > 0 && lane.grantedBytesPerS > 0);
   }

@@ -15,7 +15,7 @@ import waves.control.leader.agents.BookingTracker;
 import waves.control.leader.grants.UsageRecorder;
 import waves.control.leader.impediments.StreamFormats;
 import waves.control.leader.leases.Leases;
-import waves.control.leader.moves.Flights;
+import waves.control.leader.moves.LeaderAttempts;
 import waves.control.leader.moves.Supervisor;
 import waves.control.leader.seeds.Seeder;
 import waves.control.ledger.Admissions;
@@ -50,7 +50,7 @@ import waves.site.Vm;
 final class LiveClusterView implements ClusterView {
   private final Ledger ledger;
   private final AgentRegistry registry;
-  private final Flights flights;
+  private final LeaderAttempts flights;
   private final Leases leases;
   private final Seeder seeder;
   private final BookingTracker bookings;
@@ -64,7 +64,7 @@ final class LiveClusterView implements ClusterView {
   LiveClusterView(
       Ledger ledger,
       AgentRegistry registry,
-      Flights flights,
+      LeaderAttempts flights,
       Leases leases,
       Seeder seeder,
       BookingTracker bookings,
@@ -268,6 +268,11 @@ final class LiveClusterView implements ClusterView {
   @Override
   public Offers offers() {
     return bookings;
+  }
+
+  @Override
+  public boolean hasStuckSeeds(double nowS) {
+    return seeder.scheduler().isStuck(nowS);
   }
 
   @Override

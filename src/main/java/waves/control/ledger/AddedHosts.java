@@ -14,7 +14,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import waves.control.ledger.inventory.Intake.Difference;
+import waves.control.ledger.inventory.InventoryIntake.Difference;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.ledger.rows.EvacuationScopes;
 import waves.control.proto.AgentState;

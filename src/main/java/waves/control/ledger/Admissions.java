@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.rows.Transfers;
+import waves.control.ledger.rows.DiskCopies;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.AgentState;
 import waves.control.proto.Attempt;
@@ -37,7 +37,7 @@ public final class Admissions {
 
   /** Whether the VM's disks may begin to be copied to the host. */
   static boolean maySeed(Ledger ledger, VmState vm, Host host) {
-    Transfers transfers = ledger.transfers();
+    DiskCopies transfers = ledger.transfers();
     String source = vm.host().name();
     return ledger.diskRules().goal(vm) instanceof Goal goal
         && goal.halls().contains(host.hall())
@@ -76,7 +76,7 @@ public final class Admissions {
     return !(vm.goal() instanceof Goal goal && goal.halls().size() > 1)
         || fleet.members(vm.group()).stream()
             .flatMap(mate -> ledger.attempts().ofVm(mate).stream())
-            .filter(MoveRecords::undecided)
+            .filter(AttemptEntries::undecided)
             .allMatch(one -> fleet.host(one.getDestination()).hall().equals(host.hall()));
   }
 
@@ -219,7 +219,7 @@ public final class Admissions {
     AgentState agent = ledger.agent(host);
     return agent.getIncarnation() > 0
         && !agent.getOff()
-        && Census.isAtRest(ledger, tracked.name(), host);
+        && ListingCheck.isAtRest(ledger, tracked.name(), host);
   }
 
   /** Whether the operator's requests, rules and settings still call for this move. */

@@ -42,7 +42,7 @@ public final class Archive {
     RowCodec<PastEvacuation> codec =
         RowCodec.of(
             record -> record.toBuilder().clearLedger().build().toByteString(),
-            logged -> completed(PastEvacuation.parseFrom(logged), Snapshots.take(ledger)));
+            logged -> completed(PastEvacuation.parseFrom(logged), LedgerSnapshots.take(ledger)));
     records = tables.logged(TableName.PAST_EVACUATIONS, new TreeMap<>(), RowCodec.LONG, codec);
   }
 
@@ -54,7 +54,7 @@ public final class Archive {
   /** The ledger as it was when that evacuation was closed. Any thread may ask. */
   public static Ledger open(PastEvacuation record) {
     try {
-      return Snapshots.restore(Snapshot.parseFrom(record.getLedger()));
+      return LedgerSnapshots.restore(Snapshot.parseFrom(record.getLedger()));
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("evacuation " + record.getNumber() + " cannot be read", e);
     }
@@ -62,7 +62,7 @@ public final class Archive {
 
   /** Call it before the rules run, and with false afterwards. */
   void mayClose(boolean may) {
-    beforeEntry = may ? Snapshots.begin(ledger) : null;
+    beforeEntry = may ? LedgerSnapshots.begin(ledger) : null;
   }
 
   /** Keeps the present evacuation, as it stood before the entry at hand. */

@@ -73,7 +73,7 @@ public final class Attempts {
   }
 
   List<Attempt> undecided() {
-    return all().stream().filter(MoveRecords::undecided).toList();
+    return all().stream().filter(AttemptEntries::undecided).toList();
   }
 
   public List<Attempt> ofVm(String vm) {

@@ -165,15 +165,31 @@ public final class CloudRows {
     if (row.hasHotBytes()) {
       row.setHotBytes(Math.min(row.getHotBytes(), row.getMemoryBytes()));
     }
-    return Inventories.decode(row.build());
+    Vm vm = Inventories.decode(row.build());
+    return cloud.getShutOff() ? vm.withRules(vm.rules().withReservedBytes(vm.memoryBytes())) : vm;
   }
 
-  /** The host, with no more room than the cloud has there. */
-  public Host over(Host own, Limits limits) {
-    return hosts.find(own.name()) instanceof CloudHost cloud
-        ? own.withMemory(Math.min(own.memoryBytes(), cloud.getMemoryBytes()))
-            .withCores(Math.min(own.cores(), cloud.getVcpus() / limits.vcpusPerCore() + 1e-9))
-        : own;
+  /**
+   * The host, with no more room than the cloud has there. The cloud's row leaves out the room of
+   * every stopped server that it has on the host. The ledger counts the residents among those
+   * itself, so their room is added again.
+   */
+  Host over(Host own, Collection<Vm> residents, Limits limits) {
+    if (!(hosts.find(own.name()) instanceof CloudHost cloud)) {
+      return own;
+    }
+    long bytes = cloud.getMemoryBytes();
+    double vcpus = cloud.getVcpus();
+    for (Vm vm : residents) {
+      if (vm.rules().reservedBytes() > 0
+          && vms.find(vm.name()) instanceof CloudVm server
+          && server.getHost().equals(own.name())) {
+        bytes += vm.rules().reservedBytes();
+        vcpus += vm.vcpus();
+      }
+    }
+    return own.withMemory(Math.min(own.memoryBytes(), bytes))
+        .withCores(Math.min(own.cores(), vcpus / limits.vcpusPerCore() + 1e-9));
   }
 
   /**

@@ -14,7 +14,7 @@ import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.history.Details;
-import waves.control.ledger.inventory.Intake;
+import waves.control.ledger.inventory.InventoryIntake;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.ledger.rows.DrainPauses;
 import waves.control.ledger.rows.FleetIndex;
@@ -43,7 +43,7 @@ import waves.site.Shell;
 import waves.site.Units;
 
 /** Applies an operator's command once, and keeps who gave it, when, and the reply. */
-record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochMs) {
+record Commands(Ledger ledger, AttemptEntries moves, HostEntries hosts, long epochMs) {
   /** The answer to a command on which the ledger itself failed. */
   static final String FAILED =
       "the schedulers failed on this command, and it changed nothing; their logs have the fault";
@@ -70,7 +70,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
           Command.BodyCase.LEAVE,
           Command.BodyCase.REVOKE);
 
-  Reply apply(Entry entry, @Nullable Intake intake) {
+  Reply apply(Entry entry, @Nullable InventoryIntake intake) {
     Command command = entry.getCommand();
     String sender = "operator:" + command.getUser();
     long revokedMs = ledger.settings().getRevokedEpochMsOrDefault(sender, Long.MIN_VALUE);
@@ -78,7 +78,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
       // It was revoked after the API took the command, which neither takes an id nor learns of one.
       return refusal("this certificate of " + sender + " is revoked", epochMs).build();
     }
-    if (Intake.isOvertaken(entry, ledger.fleet().files())) {
+    if (InventoryIntake.isOvertaken(entry, ledger.fleet().files())) {
       // As after a change of leader, its id stays free and its sender repeats it.
       return Reply.getDefaultInstance();
     }
@@ -114,7 +114,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
       SiteIndex before = ledger.fleet().files();
       boolean wasShut = intake != null && Inbound.of(ledger).filler().isEmpty();
       Set<String> openRacks = intake == null ? Set.of() : racksOfFilledStores();
-      Intake.Difference files = intake == null ? null : intake.from(before);
+      InventoryIntake.Difference files = intake == null ? null : intake.from(before);
       if (files != null) {
         ledger.ruleEdits().requireAware(command, files);
       }
@@ -221,7 +221,7 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
     }
   }
 
-  private Reply.Builder carryOut(Entry entry, @Nullable Intake intake) throws Refusal {
+  private Reply.Builder carryOut(Entry entry, @Nullable InventoryIntake intake) throws Refusal {
     Command command = entry.getCommand();
     if (!ledger.hasInventory() && intake == null && !command.hasRevoke()) {
       throw new Refusal(NO_INVENTORY);
@@ -255,21 +255,21 @@ record Commands(Ledger ledger, MoveRecords moves, HostRecords hosts, long epochM
       }
       case SET_PAUSED -> {
         ledger.changeSettings(s -> s.setPaused(command.getSetPaused()));
-        new EventRecords(ledger, epochMs).ofPause(command.getSetPaused(), command.getUser());
+        new EventEntries(ledger, epochMs).ofPause(command.getSetPaused(), command.getUser());
         if (command.getSetPaused()) {
           return PauseReply.of(ledger);
         }
         FailedChecks.acceptAll(ledger);
       }
       case SET_PREPARING -> {
-        return new TransferRecords(ledger, epochMs)
+        return new SeedEntries(ledger, epochMs)
             .prepare(command.getSetPreparing(), command.getReindex());
       }
       case DELETE_SET_ASIDE -> {
-        return new TransferRecords(ledger, epochMs).delete(command.getDeleteSetAside());
+        return new SeedEntries(ledger, epochMs).delete(command.getDeleteSetAside());
       }
       case LEAVE -> {
-        return new ShutOffVms(ledger).apply(command.getLeave(), new EventRecords(ledger, epochMs));
+        return new ShutOffVms(ledger).apply(command.getLeave(), new EventEntries(ledger, epochMs));
       }
       case SET_SCHEDULE -> evacuations.schedule(command.getSetSchedule());
       case SET_BUDGET -> budget(command.getSetBudget());

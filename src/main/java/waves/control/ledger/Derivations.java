@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.inventory.Intake.Difference;
-import waves.control.ledger.rows.HostDrains;
+import waves.control.ledger.inventory.InventoryIntake.Difference;
+import waves.control.ledger.rows.NamedRequests;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.tables.RowChange;
 import waves.control.proto.Request;
@@ -131,11 +131,11 @@ final class Derivations {
         (isOfWholeHall(old) || isOfWholeHall(next))
             && (!sameTerms
                 || (old.getBackCount() == 0) != (next.getBackCount() == 0)
-                || !HostDrains.hasHostsLeft(next));
+                || !NamedRequests.hasHostsLeft(next));
   }
 
   private static boolean isOfWholeHall(Request drain) {
-    return HostDrains.emptiesAll(drain, drain.getSubject().getHall());
+    return NamedRequests.emptiesAll(drain, drain.getSubject().getHall());
   }
 
   /** A request without its progress and its totals. A new field counts as one of its terms. */

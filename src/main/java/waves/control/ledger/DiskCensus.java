@@ -19,7 +19,7 @@ import waves.control.proto.Listing;
 import waves.control.proto.Reconcile;
 import waves.control.proto.SetAside;
 
-/** The part of a {@link Census} that is about disk images. */
+/** The part of a {@link ListingCheck} that is about disk images. */
 final class DiskCensus {
   /** A disk's data is logged again once it has changed by this share. */
   private static final double DRIFT = 0.05;
@@ -34,7 +34,7 @@ final class DiskCensus {
   /** Adds the guests whose disks differ from the ledger's. */
   static void compareGuests(Ledger ledger, String host, Listing listing, Reconcile.Builder record) {
     Set<String> folders = folders(listing);
-    boolean current = Census.isCurrent(ledger, host, listing);
+    boolean current = ListingCheck.isCurrent(ledger, host, listing);
     for (Guest guest : listing.getGuestsList()) {
       if (ledger.fleet().residents(host).contains(guest.getVm())
           && !guest.getDisksUnknown()

@@ -15,7 +15,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.inventory.SiteIndex;
-import waves.control.ledger.rows.HostDrains;
+import waves.control.ledger.rows.NamedRequests;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.DiskCopy;
 import waves.control.proto.GuestDisk;
@@ -198,8 +198,8 @@ public record DiskRules(
    */
   static boolean takesDown(Request drain, Store store, SiteIndex files) {
     Scope subject = drain.getSubject();
-    return HostDrains.emptiesAll(drain, store.hall())
-        || (HostDrains.atOnce(drain) == 0
+    return NamedRequests.emptiesAll(drain, store.hall())
+        || (NamedRequests.atOnce(drain) == 0
             && subject.getHall().equals(store.hall())
             && !Collections.disjoint(subject.getRacksList(), store.racks()))
         || drain.getWithRackList().stream()

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import waves.control.ledger.history.Details;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.ledger.rows.DrainPauses;
-import waves.control.ledger.rows.HostDrains;
+import waves.control.ledger.rows.NamedRequests;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.AskDrain;
 import waves.control.proto.DrainPause;
@@ -38,7 +38,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
   private static final long SAME_START_MS = 60_000;
 
   Reply.Builder ask(AskDrain given) throws Refusal {
-    Request known = drains().find(HostDrains.nameOf(given));
+    Request known = drains().find(NamedRequests.nameOf(given));
     // Files may since have dropped or renamed what an open drain names.
     boolean repeats = known != null && isAtWork(known);
     AskDrain asked =
@@ -52,7 +52,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
       throw new Refusal(
           "the name \"%s\" is taken by an open request; give this drain another with --name"
               .formatted(known.getName()));
-    } else if (known != null && repeats && !HostDrains.hasHostsLeft(known)) {
+    } else if (known != null && repeats && !NamedRequests.hasHostsLeft(known)) {
       throw new Refusal(
           "drain \"%s\" has given all its hosts back, and is still putting its VMs back; to drain them again, wait for it or run `%s` first"
               .formatted(known.getName(), Shell.option("waves drain --end", known.getName())));
@@ -79,13 +79,13 @@ record DrainCommands(Ledger ledger, long epochMs) {
       String start = "it starts at " + Details.time(asked.getStartEpochMs());
       DrainPauses.add(drain, DrainPauses.by(DrainPause.Owner.START, start));
     }
-    if (HostDrains.isEmptyingAHall(drain.build()) && drains().wholeHalls().isEmpty()) {
+    if (NamedRequests.isEmptyingAHall(drain.build()) && drains().wholeHalls().isEmpty()) {
       ledger.history().drainUsage().clear();
     }
     retire(drain.getName());
     put(drain, "asked for");
     if (waits) {
-      new EventRecords(ledger, epochMs)
+      new EventEntries(ledger, epochMs)
           .ofDrain(Kind.DRAIN, asked.getName(), "", "paused: " + drain.getPaused());
     }
     if (drain.getSubject().getWholeHall()) {
@@ -131,7 +131,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
 
   /** Whether the request is open, and not only in case a VM that has ended is started again. */
   boolean isAtWork(Request request) {
-    return HostDrains.hasHostsLeft(request)
+    return NamedRequests.hasHostsLeft(request)
         || new DrainReturns(ledger, epochMs).members(request).stream().anyMatch(VmState::present);
   }
 
@@ -150,7 +150,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
     if (startEpochMs != 0
         && Math.abs(
                 Math.max(startEpochMs, epochMs)
-                    - Math.max(HostDrains.beginsEpochMs(known), epochMs))
+                    - Math.max(NamedRequests.beginsEpochMs(known), epochMs))
             > SAME_START_MS) {
       throw new Refusal(
           "drain %s is open, and a repeat does not change its start; start it now with `%s`, or end it and ask again"
@@ -239,7 +239,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
         .setAllAtOnce(
             drain.getAtOnce()
                 >= drain.getWaitingCount() + drain.getOutCount() + drain.getBackCount())
-        .addAllWithRack(HostDrains.withRack(drain, files));
+        .addAllWithRack(NamedRequests.withRack(drain, files));
   }
 
   private Reply.Builder reply(String name, String what) {
@@ -269,7 +269,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
     given.getHostsList().stream()
         .filter(host -> ledger.fleet().findHost(host) == null)
         .forEach(unknown::add);
-    String name = HostDrains.nameOf(given);
+    String name = NamedRequests.nameOf(given);
     if (!unknown.isEmpty()) {
       throw new Refusal(
           "the inventory has no such host, rack or hall: " + String.join(", ", unknown));
@@ -310,7 +310,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
     if (hosts.isEmpty()) {
       throw new Refusal("name hosts, racks or a hall that has hosts");
     }
-    boolean rolls = HostDrains.atOnce(drain) != 0 && drain.getAtOnce() < hosts.size();
+    boolean rolls = NamedRequests.atOnce(drain) != 0 && drain.getAtOnce() < hosts.size();
     Set<String> out = Sets.union(drains().out(), rolls ? Set.of() : Set.copyOf(hosts));
     for (String hall : hosts.stream().map(host -> fleet.host(host).hall()).distinct().toList()) {
       List<String> halls =
@@ -367,7 +367,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
                   : epochMs;
           drains()
               .put(
-                  Turns.emptied(drain.toBuilder(), hosts, epochMs)
+                  RollingTurns.emptied(drain.toBuilder(), hosts, epochMs)
                       .addAllEmptied(hosts)
                       .setEmptiedEpochMs(atMs)
                       .build());
@@ -391,7 +391,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
     }
     var putBacks = new PutBacks(ledger, epochMs);
     String note = "";
-    if (change.getEnd() && HostDrains.hasHostsLeft(drain)) {
+    if (change.getEnd() && NamedRequests.hasHostsLeft(drain)) {
       note = putBacks.enrol(drain, Iterables.concat(drain.getOutList(), drain.getWaitingList()));
     } else if (change.getEnd()) {
       List<VmState> members = new DrainReturns(ledger, epochMs).members(drain);
@@ -513,7 +513,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
       FailedChecks.accept(ledger, FailedChecks.EVACUATION);
     }
 
-    new EventRecords(ledger, epochMs)
+    new EventEntries(ledger, epochMs)
         .ofDrain(Kind.DRAIN, Goal.EVACUATION, "", why.isEmpty() ? "resumed" : "paused: " + why);
   }
 
@@ -525,7 +525,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
   String followFiles() {
     SiteIndex files = ledger.fleet().files();
     String note = "";
-    for (Request drain : Iterables.filter(drains().open(), HostDrains::hasHostsLeft)) {
+    for (Request drain : Iterables.filter(drains().open(), NamedRequests::hasHostsLeft)) {
       Request.Builder next = drain.toBuilder();
       Set<String> waiting = new LinkedHashSet<>(hostsOf(drain.getSubject()));
       List<String> owed =
@@ -539,7 +539,8 @@ record DrainCommands(Ledger ledger, long epochMs) {
       next.clearWithRack()
           .addAllWithRack(
               Stream.concat(
-                      drain.getWithRackList().stream(), HostDrains.withRack(drain, files).stream())
+                      drain.getWithRackList().stream(),
+                      NamedRequests.withRack(drain, files).stream())
                   .distinct()
                   .toList());
       if (next.getDroppedCount() > drain.getDroppedCount()) {
@@ -570,7 +571,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
     next.addAllOut(going)
         .clearWaiting()
         .addAllWaiting(Iterables.filter(waiting, host -> !going.contains(host)));
-    Turns.follow(next, ledger.fleet(), epochMs);
+    RollingTurns.follow(next, ledger.fleet(), epochMs);
     boolean ends =
         next.getOutCount() + next.getWaitingCount() + next.getLaterMovesCount() == 0
             && !ledger.fleet().requests().hasMembers(next.getId());
@@ -587,15 +588,15 @@ record DrainCommands(Ledger ledger, long epochMs) {
     boolean sameTerms =
         asCommand(old).equals(asCommand(next)) && old.getPaused().equals(next.getPaused());
     ledger.fleet().refreshOn(sameTerms ? Sets.symmetricDifference(was, now) : Sets.union(was, now));
-    if ((!HostDrains.hasHostsLeft(next) || (old.getBackCount() == 0 && next.getBackCount() > 0))
-        && HostDrains.emptiesAll(next, next.getSubject().getHall())) {
+    if ((!NamedRequests.hasHostsLeft(next) || (old.getBackCount() == 0 && next.getBackCount() > 0))
+        && NamedRequests.emptiesAll(next, next.getSubject().getHall())) {
       // Its guests may now stay in that hall, or other drains' no longer follow them.
       ledger.fleet().refreshOn(drains().out());
     }
     if (!next.hasSubject() || next.getPutBack()) {
       ledger.fleet().followScopes();
     }
-    var told = new EventRecords(ledger, epochMs);
+    var told = new EventEntries(ledger, epochMs);
     Sets.difference(was, now).forEach(host -> told.ofDrain(Kind.HOST_BACK, name, host, ""));
     if (ends || !news.isEmpty()) {
       told.ofDrain(Kind.DRAIN, name, "", ends ? "ended" : news);
@@ -603,7 +604,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
     Sets.difference(now, was).forEach(host -> told.ofDrain(Kind.HOST_OUT, name, host, ""));
   }
 
-  private HostDrains drains() {
+  private NamedRequests drains() {
     return ledger.fleet().hostDrains();
   }
 }

@@ -2,7 +2,7 @@ package waves.control.ledger;
 
 import java.util.List;
 import java.util.Set;
-import waves.control.ledger.rows.HostDrains;
+import waves.control.ledger.rows.NamedRequests;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.EventRecord.Kind;
 import waves.control.proto.Journey;
@@ -24,7 +24,7 @@ record DrainReturns(Ledger ledger, Fleet fleet, long epochMs) {
   Reply.Builder ask(SteerDrain change, Set<String> notEmpty) throws Refusal {
     var commands = new DrainCommands(ledger, epochMs);
     Request drain = commands.lookUp(change.getName(), "");
-    String name = HostDrains.returnOf(drain.getName());
+    String name = NamedRequests.returnOf(drain.getName());
     String hall = drain.getSubject().getHall();
     Request earlier = fleet.hostDrains().find(name);
     boolean repeats = earlier != null && earlier.getEndedEpochMs() == 0;
@@ -110,7 +110,7 @@ record DrainReturns(Ledger ledger, Fleet fleet, long epochMs) {
     fleet.hostDrains().forgetOldest();
     enrol(id, drain, away);
     ledger.reopenHalls(hall::equals);
-    new EventRecords(ledger, epochMs).ofDrain(Kind.DRAIN, name, "", "asked for");
+    new EventEntries(ledger, epochMs).ofDrain(Kind.DRAIN, name, "", "asked for");
   }
 
   private void enrol(long request, Request drain, List<VmState> vms) {

@@ -48,7 +48,7 @@ public final class Eras {
     return 2 * renewed > generations.size();
   }
 
-  static void apply(Ledger ledger, Disks disks, MoveRecords moves, long epochMs) {
+  static void apply(Ledger ledger, Disks disks, AttemptEntries moves, long epochMs) {
     boolean foundLate = goesOn(ledger.era(), disks.getGenerationsMap());
     Era.Builder era =
         ledger.era().toBuilder().clearGenerations().putAllGenerations(disks.getGenerationsMap());

@@ -8,7 +8,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.history.Details;
-import waves.control.ledger.inventory.Intake;
+import waves.control.ledger.inventory.InventoryIntake;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.ledger.rows.EvacuationClock;
 import waves.control.ledger.rows.VmState;
@@ -24,15 +24,16 @@ import waves.site.Evacuation;
 import waves.site.Vm;
 
 /** Applies the commands that say what is emptied, and when. */
-record Evacuations(Ledger ledger, MoveCommands requests, HostRecords hosts, long epochMs) {
+record Evacuations(Ledger ledger, MoveCommands requests, HostEntries hosts, long epochMs) {
 
-  Reply.Builder evacuate(Evacuate request, @Nullable Intake intake) throws Refusal {
+  Reply.Builder evacuate(Evacuate request, @Nullable InventoryIntake intake) throws Refusal {
     if (request.getBack()) {
       requireOne(ledger.fleet().files());
       return goBack(request);
     }
     boolean turns = ledger.fleet().returnsUnswapped() && isAtRest();
-    Intake files = intake == null && turns ? new Intake(ledger.fleet().site()) : intake;
+    InventoryIntake files =
+        intake == null && turns ? new InventoryIntake(ledger.fleet().site()) : intake;
     InventoryChange stock =
         files == null ? null : new InventoryChange(ledger, files, turns, epochMs);
     SiteIndex next = stock == null ? ledger.fleet().files() : stock.difference().next();
@@ -305,7 +306,7 @@ record Evacuations(Ledger ledger, MoveCommands requests, HostRecords hosts, long
   private void turnRound() throws Refusal {
     Fleet out = ledger.fleet();
     WayBack way = WayBack.of(ledger, epochMs);
-    var stock = new InventoryChange(ledger, new Intake(way.inventory()), true, epochMs);
+    var stock = new InventoryChange(ledger, new InventoryIntake(way.inventory()), true, epochMs);
     List<VmState> further =
         out.get(way.hosts().keySet()).stream().filter(this::isInFurtherHall).toList();
     if (way.moving().isEmpty()

@@ -92,7 +92,7 @@ public final class FailedChecks {
     String reason = Ascii.truncate(failure, MOST_REASON_CHARS, "...");
     var check = FailedCheck.newBuilder().setReason(reason).addAllDrains(drainsOf(attempt));
     fleet.observe(attempt.getVm(), row -> row.setFailedCheck(check).clearCheck());
-    new EventRecords(ledger, epochMs).ofVm(Kind.CHECK_FAILED, attempt.getVm(), reason);
+    new EventEntries(ledger, epochMs).ofVm(Kind.CHECK_FAILED, attempt.getVm(), reason);
     for (long drain : check.getDrainsList()) {
       if (hasLostTooMany(ledger, drain)) {
         List<VmState> failed = of(ledger, drain);

@@ -24,7 +24,7 @@ import waves.control.ledger.inventory.SiteIndex;
 import waves.control.ledger.rows.EvacuationScopes;
 import waves.control.ledger.rows.FleetIndex;
 import waves.control.ledger.rows.GroupState;
-import waves.control.ledger.rows.HostDrains;
+import waves.control.ledger.rows.NamedRequests;
 import waves.control.ledger.rows.Requests;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmState.Absentee;
@@ -62,7 +62,7 @@ public final class Fleet {
   private final CloudRows cloud;
   private final Requests requests;
   private final EvacuationScopes scopes;
-  private final HostDrains hostDrains;
+  private final NamedRequests hostDrains;
   private final Splits splits;
   private final RowTable<String, VmState> byName;
   private final Cell<Long> lastId;
@@ -326,7 +326,7 @@ public final class Fleet {
     return scopes.emptying(host) != 0 || hostDrains().out().contains(host.name());
   }
 
-  public HostDrains hostDrains() {
+  public NamedRequests hostDrains() {
     return hostDrains;
   }
 

@@ -4,7 +4,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import waves.control.ledger.rows.HostDrains;
+import waves.control.ledger.rows.NamedRequests;
 import waves.control.ledger.rows.VmState;
 import waves.site.Host;
 import waves.site.Vm;
@@ -35,7 +35,7 @@ final class FullHalls {
 
   /** Judges afresh the groups that are not moving, and says whether any goal may have changed. */
   boolean review() {
-    HostDrains drains = fleet.hostDrains();
+    NamedRequests drains = fleet.hostDrains();
     List<String> members =
         drains.open().stream()
             .filter(drain -> drain.getToHallsCount() > 1)

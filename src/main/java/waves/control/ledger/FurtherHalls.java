@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
-import waves.control.ledger.rows.HostDrains;
+import waves.control.ledger.rows.NamedRequests;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.Membership;
 import waves.planner.work.Obstacle;
@@ -95,7 +95,7 @@ public record FurtherHalls(Fleet fleet) {
   }
 
   private Stream<String> drainedTo(String host) {
-    HostDrains drains = fleet.hostDrains();
+    NamedRequests drains = fleet.hostDrains();
     return drains.open().stream()
         .filter(drain -> drain.getOutList().contains(host) || drain.getWaitingList().contains(host))
         .flatMap(drain -> drains.halls(drain, fleet.host(host).hall()).stream());

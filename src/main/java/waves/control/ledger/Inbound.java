@@ -6,8 +6,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.rows.Demand;
-import waves.control.ledger.rows.Demand.Kind;
+import waves.control.ledger.rows.RankedRequest;
+import waves.control.ledger.rows.RankedRequest.Kind;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Outcome;
@@ -53,7 +53,7 @@ public record Inbound(
     for (Attempt attempt : ledger.attempts().all()) {
       if (attempt.getOutcome() == Outcome.COMMITTED || attempt.getDoubted()) {
         VmState vm = fleet.get(attempt.getVm());
-        groups.add(MoveRecords.isInHall(fleet, attempt) ? "" : vm.group());
+        groups.add(AttemptEntries.isInHall(fleet, attempt) ? "" : vm.group());
         returning =
             returning == null
                     && (isAskedInto(fleet, vm, Kind.EVACUATION)
@@ -150,10 +150,10 @@ public record Inbound(
    * found to run.
    */
   private static boolean isAskedInto(Fleet fleet, VmState vm, Kind kind) {
-    return vm.first(kind) instanceof Demand request
+    return vm.first(kind) instanceof RankedRequest request
         && request.halls().contains(fleet.files().fromHall())
         && !vm.excluded()
-        && (request.state() != Demand.State.CANCELLED
+        && (request.state() != RankedRequest.State.CANCELLED
             || (fleet.isCrossing(vm.group()) && fleet.groups().of(vm.group()).drainedTo() == null));
   }
 

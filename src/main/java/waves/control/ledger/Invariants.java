@@ -53,7 +53,7 @@ public final class Invariants {
       return unknown;
     }
     VmState vm = ledger.fleet().get(attempt.getVm());
-    boolean undecided = MoveRecords.undecided(attempt);
+    boolean undecided = AttemptEntries.undecided(attempt);
     String owner = undecided ? attempt.getSource() : attempt.getDestination();
     if (!vm.host().name().equals(owner)) {
       return "has it on %s, and the ledger on %s".formatted(owner, vm.host().name());

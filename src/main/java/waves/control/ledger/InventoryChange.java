@@ -10,8 +10,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.inventory.Intake;
-import waves.control.ledger.inventory.Intake.Difference;
+import waves.control.ledger.inventory.InventoryIntake;
+import waves.control.ledger.inventory.InventoryIntake.Difference;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmState.Standing;
@@ -37,12 +37,13 @@ final class InventoryChange {
   private final boolean goesOn;
 
   /** Checks the inventory, and changes nothing until {@link #apply}. */
-  InventoryChange(Ledger ledger, Intake intake, long epochMs) throws Refusal {
+  InventoryChange(Ledger ledger, InventoryIntake intake, long epochMs) throws Refusal {
     this(ledger, intake, false, epochMs);
   }
 
   /** With {@code begins}, it begins the next evacuation even if the halls are the same. */
-  InventoryChange(Ledger ledger, Intake intake, boolean begins, long epochMs) throws Refusal {
+  InventoryChange(Ledger ledger, InventoryIntake intake, boolean begins, long epochMs)
+      throws Refusal {
     this.ledger = ledger;
     this.epochMs = epochMs;
     fleet = ledger.fleet();
@@ -63,8 +64,8 @@ final class InventoryChange {
   }
 
   /** Returns what the operator should be told of it, or nothing. */
-  String apply(HostRecords hosts) {
-    var told = new EventRecords(ledger, epochMs);
+  String apply(HostEntries hosts) {
+    var told = new EventEntries(ledger, epochMs);
     if (change.isNone() && goesOn) {
       return "";
     }
@@ -175,8 +176,9 @@ final class InventoryChange {
       observed.setHost(row.host()).clearPresence().clearAwaitedUntilEpochMs();
       observed.setSeen(known.switchedEpochMs() != 0).setPresumed(true);
       observed.getJourneyBuilder().setHome(leftCold ? known.home() : "");
-    } else if (!listed && (known.missing() || !hasHost)) {
-      // To leave a VM out is the operator's word that it is not there.
+    } else if (!listed && (known.missing() || !hasHost) && !known.stranded()) {
+      // To leave a VM out is the operator's word that it is not there. But files cannot drop a dead
+      // host and keep its shut-off VMs, whose disks may still be wanted.
       observed.setPresence(Presence.GONE).clearAwaitedUntilEpochMs();
     }
     if (known.listed().isOtherThan(row.uuid())) {
@@ -207,12 +209,14 @@ final class InventoryChange {
   private boolean filesKnowBetter(VmState known, Vm row) {
     String owner = known.host().name();
     boolean isNews = !row.host().equals(known.listed().host());
-    boolean dropped = next.findHost(owner) == null || change.old().findHost(owner) == null;
+    // A stranded VM keeps its row while its host is dropped, so the host's word still counts after.
+    boolean dropped =
+        next.findHost(owner) == null || (change.old().findHost(owner) == null && !known.stranded());
     return (dropped && (known.present() || isNews || !known.inFiles()))
         || (isNews && !known.observed().getTried() && !(known.present() && known.seen()))
         || (!known.seen()
             && !owner.equals(row.host())
-            && Census.isAtRest(ledger, row.name(), owner));
+            && ListingCheck.isAtRest(ledger, row.name(), owner));
   }
 
   private boolean changesOnlyTargets() {
@@ -248,7 +252,7 @@ final class InventoryChange {
         old == null || old.present() != vm.present() || !old.vm().host().equals(vm.vm().host());
     boolean regrouped = old != null && !old.group().equals(vm.group());
     if (turnsUp) {
-      Newcomers.turnUp(fleet, vm.name(), old);
+      NewcomerVms.turnUp(fleet, vm.name(), old);
     }
     if (regrouped && ledger.attempts().mayRevert(vm.name())) {
       // That would split the group, whose hosts may have been called safe since it left them.

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import waves.control.ledger.inventory.Intake.Difference;
+import waves.control.ledger.inventory.InventoryIntake.Difference;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.ledger.rows.OwnMove;
 import waves.control.ledger.rows.VmState;
@@ -28,11 +28,11 @@ record InventoryCheck(Ledger ledger, Difference change, boolean goesOn, long epo
     if (!goesOn) {
       requireOver(
           underWay.stream()
-              .filter(one -> !one.getDrainsOnly() || !MoveRecords.isInHall(ledger.fleet(), one))
+              .filter(one -> !one.getDrainsOnly() || !AttemptEntries.isInHall(ledger.fleet(), one))
               .toList());
     }
     for (Attempt attempt : underWay) {
-      requireNoBarsInDoubt(attempt);
+      requireNoDoubt(attempt);
       requireKept(attempt.getSource());
       requireKept(attempt.getDestination());
     }
@@ -74,14 +74,17 @@ record InventoryCheck(Ledger ledger, Difference change, boolean goesOn, long epo
     }
   }
 
-  private void requireNoBarsInDoubt(Attempt attempt) throws Refusal {
+  private void requireNoDoubt(Attempt attempt) throws Refusal {
     for (String host : List.of(attempt.getSource(), attempt.getDestination())) {
-      if (attempt.getShutOff() && attempt.getDoubted() && change.next().findHost(host) == null) {
+      if (OffHosts.needsRuling(attempt) && change.next().findHost(host) == null) {
         throw new Refusal(
-            "these files drop %s, but the move of the shut-off VM %s is in doubt there, and without that host its definitions would stay barred; first see `%s`, and run `%s`"
+            "these files drop %s, but the move of %s is in doubt there, and without that host %s; first see `%s`, and run `%s`"
                 .formatted(
                     host,
                     attempt.getVm(),
+                    attempt.getShutOff()
+                        ? "its definitions would stay barred"
+                        : "nothing would tell which copies of its disks to keep",
                     Shell.command("waves why", attempt.getVm()),
                     Shell.command("waves resolve", attempt.getVm())));
       }

@@ -18,12 +18,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.history.EventHistory;
 import waves.control.ledger.history.History;
-import waves.control.ledger.inventory.Intake;
+import waves.control.ledger.inventory.InventoryIntake;
 import waves.control.ledger.inventory.SiteIndex;
+import waves.control.ledger.rows.DiskCopies;
 import waves.control.ledger.rows.EvacuationClock;
 import waves.control.ledger.rows.FleetIndex;
 import waves.control.ledger.rows.HostKeys;
-import waves.control.ledger.rows.Transfers;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.tables.Cell;
 import waves.control.ledger.tables.Changes;
@@ -61,7 +61,7 @@ public final class Ledger {
   private final Archive archive = new Archive(tables, this);
   private final Fleet fleet = new Fleet(tables);
   private final Attempts attempts = new Attempts(tables);
-  private final Transfers transfers = new Transfers(tables);
+  private final DiskCopies transfers = new DiskCopies(tables);
   private final Bookings bookings = new Bookings(tables);
   private final HostKeys hostKeys = new HostKeys(tables);
   private final History history = new History(tables);
@@ -144,8 +144,8 @@ public final class Ledger {
     return apply(entry, null);
   }
 
-  /** For a caller that has already made the {@link Intake} of the entry's command. */
-  public Applied apply(Entry entry, @Nullable Intake intake) {
+  /** For a caller that has already made the {@link InventoryIntake} of the entry's command. */
+  public Applied apply(Entry entry, @Nullable InventoryIntake intake) {
     return LedgerRules.decide(this, entry, intake).applied();
   }
 
@@ -212,7 +212,7 @@ public final class Ledger {
     return attempts;
   }
 
-  public Transfers transfers() {
+  public DiskCopies transfers() {
     return transfers;
   }
 
@@ -357,7 +357,7 @@ public final class Ledger {
 
   /** The host, with the room that it has for the VMs that the ledger counts there. */
   public Host usable(Host listed) {
-    Host host = fleet.cloud().over(listed, fleet.site().limits());
+    Host host = fleet.cloud().over(listed, fleet.listedOn(listed.name()), fleet.site().limits());
     return host.withMemory(
         Math.max(0, host.memoryBytes() - excessBytes().getOrDefault(host.name(), 0L)));
   }

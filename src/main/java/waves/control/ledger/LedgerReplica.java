@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Ledger.Applied;
 import waves.control.ledger.LedgerRules.Decided;
-import waves.control.ledger.inventory.Intake;
+import waves.control.ledger.inventory.InventoryIntake;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.ledger.tables.Changes;
 import waves.control.proto.Attempt;
@@ -42,7 +42,7 @@ public final class LedgerReplica {
 
   /** Runs the rules. Only a test has other rules than {@link LedgerRules#decide}. */
   interface Decider {
-    Decided decide(Ledger draft, Entry entry, @Nullable Intake intake);
+    Decided decide(Ledger draft, Entry entry, @Nullable InventoryIntake intake);
   }
 
   /**
@@ -52,7 +52,7 @@ public final class LedgerReplica {
    */
   public record Stored(Entry entry, Applied applied) {}
 
-  private record Held(Entry entry, @Nullable Intake intake) {}
+  private record Held(Entry entry, @Nullable InventoryIntake intake) {}
 
   /** {@code commit} makes the decision's changes in the committed ledger. */
   private record Pending(Entry proposed, Decided decided, Runnable commit) {}
@@ -80,7 +80,7 @@ public final class LedgerReplica {
   }
 
   public LedgerReplica(Snapshot snapshot) {
-    this(Snapshots.restore(snapshot), LedgerRules::decide);
+    this(LedgerSnapshots.restore(snapshot), LedgerRules::decide);
     lastDecision = snapshot.getLastDecision();
     snapshot.getHeldList().forEach(entry -> hold(entry, null));
   }
@@ -105,7 +105,7 @@ public final class LedgerReplica {
 
   /** The committed state now, for any thread to gather later. */
   public Supplier<Snapshot> snapshot() {
-    Supplier<Snapshot> begun = Snapshots.begin(committed);
+    Supplier<Snapshot> begun = LedgerSnapshots.begin(committed);
     long last = lastDecision;
     List<Entry> commands = held.values().stream().map(Held::entry).toList();
     return () -> begun.get().toBuilder().setLastDecision(last).addAllHeld(commands).build();
@@ -131,7 +131,7 @@ public final class LedgerReplica {
   }
 
   /** Keeps a committed command for its decision. The caller may have made its intake already. */
-  public void hold(Entry entry, @Nullable Intake intake) {
+  public void hold(Entry entry, @Nullable InventoryIntake intake) {
     dropHeldBefore(entry);
     held.put(entry.getSeq(), new Held(entry, intake));
   }
@@ -146,7 +146,7 @@ public final class LedgerReplica {
     return place(decide(entry, intakeOfHeld(entry), true));
   }
 
-  private @Nullable Intake intakeOfHeld(Entry entry) {
+  private @Nullable InventoryIntake intakeOfHeld(Entry entry) {
     return requireNonNull(held.get(entry.getSeq())).intake();
   }
 
@@ -155,7 +155,7 @@ public final class LedgerReplica {
    * earlier decisions may be stored, but no other may be made except by {@link #decideNothing}.
    */
   public Runnable lendDraft(Entry entry, boolean isHeld) {
-    Intake intake = isHeld ? intakeOfHeld(entry) : null;
+    InventoryIntake intake = isHeld ? intakeOfHeld(entry) : null;
     Supplier<Drafted> work = Suppliers.memoize(() -> decide(entry, intake, isHeld));
     lent = work;
     return () -> {
@@ -188,7 +188,7 @@ public final class LedgerReplica {
   }
 
   /** It reads and writes only the draft. */
-  private Drafted decide(Entry entry, @Nullable Intake intake, boolean isHeld) {
+  private Drafted decide(Entry entry, @Nullable InventoryIntake intake, boolean isHeld) {
     Decided decided = rules.decide(draft, entry, intake);
     Entry.Builder logged = entry.toBuilder();
     if (isHeld) {
@@ -249,8 +249,10 @@ public final class LedgerReplica {
     SiteIndex files = fleet.files();
     fleet
         .filesCodec()
-        .expect(
-            () -> command.intake() != null ? command.intake() : Intake.of(command.entry(), files));
+        .expect(() ->
+            command.intake() != null
+                ? command.intake()
+                : InventoryIntake.of(command.entry(), files));
     committed.tables().begin();
     committed.tables().store(decision.getTablesList());
     List<Attempt> attempts = committed.attempts().latest(decision.getAnnouncedList());

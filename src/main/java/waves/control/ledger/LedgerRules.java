@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Ledger.Applied;
-import waves.control.ledger.inventory.Intake;
+import waves.control.ledger.inventory.InventoryIntake;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.ledger.tables.Changes;
 import waves.control.proto.Attempt;
@@ -22,7 +22,7 @@ final class LedgerRules {
    *
    * @param intake that of the entry's command, if it has an inventory
    */
-  record Decided(Applied applied, Changes changes, @Nullable Intake intake) {}
+  record Decided(Applied applied, Changes changes, @Nullable InventoryIntake intake) {}
 
   private LedgerRules() {}
 
@@ -32,18 +32,18 @@ final class LedgerRules {
    *
    * @param prepared the intake of the entry's command, if the caller has made it already
    */
-  static Decided decide(Ledger ledger, Entry entry, @Nullable Intake prepared) {
+  static Decided decide(Ledger ledger, Entry entry, @Nullable InventoryIntake prepared) {
     Ledger.requireFormat(entry.getVersion(), "log entry");
     long epochMs = entry.getEpochMs();
     SiteIndex files = ledger.fleet().files();
     List<Attempt> changed = new ArrayList<>();
     List<RuntimeException> faults = new ArrayList<>(0);
-    Intake intake = prepared;
+    InventoryIntake intake = prepared;
     Reply reply;
     ledger.tables().begin();
     try {
       ledger.archive().mayClose(entry.getCommand().hasSurvey() || entry.getCommand().hasEvacuate());
-      intake = prepared != null ? prepared : Intake.of(entry, files);
+      intake = prepared != null ? prepared : InventoryIntake.of(entry, files);
       reply = carryOut(ledger, entry, intake, changed);
     } catch (RuntimeException e) {
       faults.add(new IllegalStateException("a " + entry.getBodyCase() + " entry failed", e));
@@ -57,12 +57,12 @@ final class LedgerRules {
     boolean local = faults.isEmpty() && files.equals(ledger.fleet().files());
     Repairs.check(
         ledger,
-        new MoveRecords(
+        new AttemptEntries(
             ledger,
             epochMs,
             entry.getUnconfirmedList(),
             changed,
-            new EventRecords(ledger, epochMs)),
+            new EventEntries(ledger, epochMs)),
         local ? changed : ledger.attempts().all(),
         breach -> faults.add(new IllegalStateException(breach)));
     var applied = new Applied(changed, ledger.transfers().takeChanged(), reply, faults);
@@ -70,17 +70,17 @@ final class LedgerRules {
   }
 
   private static @Nullable Reply carryOut(
-      Ledger ledger, Entry entry, @Nullable Intake intake, List<Attempt> changed) {
+      Ledger ledger, Entry entry, @Nullable InventoryIntake intake, List<Attempt> changed) {
     Fleet fleet = ledger.fleet();
     long epochMs = entry.getEpochMs();
     long workBefore = ledger.workRevision();
     boolean wasPreparing = ledger.transfers().isPreparing();
-    var told = new EventRecords(ledger, epochMs);
+    var told = new EventEntries(ledger, epochMs);
     var presences = new Presences(ledger, told, epochMs);
-    var moves = new MoveRecords(ledger, epochMs, entry.getUnconfirmedList(), changed, told);
-    var hosts = new HostRecords(ledger, moves, presences);
-    var copies = new TransferRecords(ledger, epochMs);
-    var booked = new BookingRecords(ledger, epochMs);
+    var moves = new AttemptEntries(ledger, epochMs, entry.getUnconfirmedList(), changed, told);
+    var hosts = new HostEntries(ledger, moves, presences);
+    var copies = new SeedEntries(ledger, epochMs);
+    var booked = new BookingEntries(ledger, epochMs);
     presences.expire();
     if (new DrainCommands(ledger, epochMs).startScheduled()) {
       ledger.followDrains();
@@ -107,7 +107,7 @@ final class LedgerRules {
       case RECONCILE -> hosts.reconcile(entry.getReconcile());
       case RETREAT -> moves.retreat(entry.getRetreat(), entry.getWaysBackList());
       case ADVANCE -> moves.advance(entry.getAdvance());
-      case CLOUD -> new CloudRecords(ledger, moves, presences).apply(entry.getCloud());
+      case CLOUD -> new CloudEntries(ledger, moves, presences).apply(entry.getCloud());
       case USAGE ->
           ledger.history().add(entry.getUsage(), !fleet.hostDrains().wholeHalls().isEmpty());
       case FINDINGS -> {

@@ -48,6 +48,7 @@ record LeftOut(Ledger ledger, SiteIndex files) {
     boolean hasHost = files.findHost(vm.host().name()) != null;
     return isSingledOut(vm)
         || vm.hasMove()
+        || vm.stranded()
         || isNeededByADrain(vm)
         || !ledger.attempts().ofVm(vm.name()).isEmpty()
         || (hasHost && vm.keepsDistance() && !vm.inFiles())

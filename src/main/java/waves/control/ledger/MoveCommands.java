@@ -49,7 +49,7 @@ record MoveCommands(Ledger ledger, Fleet fleet, long epochMs) {
 
   private boolean isCopiedTo(Set<String> hosts, VmState vm) {
     return ledger.attempts().ofVm(vm.name()).stream()
-        .anyMatch(one -> MoveRecords.undecided(one) && hosts.contains(one.getDestination()));
+        .anyMatch(one -> AttemptEntries.undecided(one) && hosts.contains(one.getDestination()));
   }
 
   private boolean isFrom(Set<String> hosts, VmState vm) {
@@ -161,6 +161,11 @@ record MoveCommands(Ledger ledger, Fleet fleet, long epochMs) {
         throw new Refusal(
             "a drain moved %s last, and not all the others; move it back by itself"
                 .formatted(vm.name()));
+      } else if (vm.awaited() && vm.observed().getMayRestart()) {
+        throw new Refusal(
+            vm.name()
+                + " has just gone from its host's list, and may be restarting; ask again once"
+                + " it is back");
       } else if (!(vm.present()
           && (undoes
               || isFetchedByAMove(vm)
@@ -354,7 +359,7 @@ record MoveCommands(Ledger ledger, Fleet fleet, long epochMs) {
     }
     named.forEach(vm -> fleet.request(vm.name(), row -> row.setExcluded(request.getExcluded())));
     if (!request.getExcluded()) {
-      Newcomers.takeIn(fleet, named.stream().map(VmState::name).toList());
+      NewcomerVms.takeIn(fleet, named.stream().map(VmState::name).toList());
     }
     return Reply.newBuilder().setVms(named.size());
   }

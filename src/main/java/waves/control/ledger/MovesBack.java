@@ -14,7 +14,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.rows.GroupState;
-import waves.control.ledger.rows.HostDrains;
+import waves.control.ledger.rows.NamedRequests;
 import waves.control.ledger.rows.OwnMove;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.Attempt;
@@ -106,7 +106,7 @@ record MovesBack(Ledger ledger, Fleet fleet) {
       return DrainedFrom.getDefaultInstance();
     }
     DrainedFrom earlier = fleet.get(attempt.getVm()).observed().getDrainedFrom();
-    HostDrains drains = fleet.hostDrains();
+    NamedRequests drains = fleet.hostDrains();
     // A group that is split moves on after its drain has ended.
     long drain =
         attempt.getDrainsCount() == 0 ? drains.lastId() : attempt.getDrainsList().getLast();
@@ -264,7 +264,7 @@ record MovesBack(Ledger ledger, Fleet fleet) {
               .formatted(vm.name(), hall));
     }
     GroupState group = fleet.groups().of(vm.group());
-    for (HostDrains.Claim claim : group.claims()) {
+    for (NamedRequests.Claim claim : group.claims()) {
       if (group.drainedTo() != null
           && claim.active()
           && claim.crosses()
@@ -328,7 +328,7 @@ record MovesBack(Ledger ledger, Fleet fleet) {
     }
     if (meets(attempt)) {
       fleet.request(name, RequestedVm.Builder::clearMove);
-    } else if (!attempt.getOwnMove() && !MoveRecords.isInHall(fleet, attempt)) {
+    } else if (!attempt.getOwnMove() && !AttemptEntries.isInHall(fleet, attempt)) {
       fleet.observe(
           name,
           row ->
@@ -355,7 +355,7 @@ record MovesBack(Ledger ledger, Fleet fleet) {
       if (vm.evacuation().hasHome() && vm.askedHall().equals(fleet.evacuationHall())) {
         fleet.assign(name, next -> next.setFromAnyHall(true));
         // Its mates may have yet to land, and it must not leave without them.
-        Newcomers.joinFetch(fleet, fleet.withMates(List.of(fleet.get(name))));
+        NewcomerVms.joinFetch(fleet, fleet.withMates(List.of(fleet.get(name))));
       } else if (vm.askedHall().equals(fleet.files().fromHall())
           && !vm.evacuation().getCancelled()
           && !MoveCommands.isFetchedByAMove(vm)) {

@@ -9,7 +9,7 @@ import waves.site.Shell;
 import waves.site.Vm;
 
 /** What a new inventory means for the hosts that were declared off, and for their attempts. */
-record OffHosts(Ledger ledger, MoveRecords moves, HostRecords hosts) {
+record OffHosts(Ledger ledger, AttemptEntries moves, HostEntries hosts) {
   /**
    * The attempts that an inventory must leave room for. One that has ended, and waits only for
    * hosts that are off, may wait for ever.
@@ -18,10 +18,17 @@ record OffHosts(Ledger ledger, MoveRecords moves, HostRecords hosts) {
     return ledger.attempts().all().stream().filter(attempt -> !isDormant(ledger, attempt)).toList();
   }
 
-  /** The bars of a shut-off VM outlast its hosts' power, and only a ruling says which to lift. */
+  /**
+   * Whether only a ruling can say what becomes of something that outlasts the hosts' power: which
+   * bar of a shut-off VM to lift, or which copy of a moved disk is the newest.
+   */
+  static boolean needsRuling(Attempt attempt) {
+    return attempt.getDoubted() && (attempt.getShutOff() || attempt.hasDisks());
+  }
+
   private static boolean isDormant(Ledger ledger, Attempt attempt) {
     return !Attempts.isLive(attempt)
-        && !(attempt.getShutOff() && attempt.getDoubted())
+        && !needsRuling(attempt)
         && Stream.of(attempt.getSource(), attempt.getDestination())
             .allMatch(host -> !Attempts.awaits(attempt, host) || ledger.agent(host).getOff());
   }

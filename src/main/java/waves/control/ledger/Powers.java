@@ -14,11 +14,11 @@ import waves.site.Power;
 import waves.site.Vm;
 
 /**
- * The part of a {@link Census} that follows VMs which their owners start and shut off. Such a VM
- * keeps its row, its requests and its seed. Only an attempt under way ends, since an attempt moves
- * either a process or a definition.
+ * The part of a {@link ListingCheck} that follows VMs which their owners start and shut off. Such a
+ * VM keeps its row, its requests and its seed. Only an attempt under way ends, since an attempt
+ * moves either a process or a definition.
  */
-record Powers(Ledger ledger, MoveRecords moves, Presences presences) {
+record Powers(Ledger ledger, AttemptEntries moves, Presences presences) {
   /** The VM as it moves now. A hypervisor's word outranks the declared row's. */
   static Vm inForce(Vm row, ObservedVm observed) {
     if (observed.hasShutOff()) {
@@ -91,7 +91,7 @@ record Powers(Ledger ledger, MoveRecords moves, Presences presences) {
         .told()
         .ofVm(stopped ? Kind.SHUT_OFF : Kind.STARTED, vm, suspect ? "it may have crashed" : "");
     for (Attempt attempt : ledger.attempts().ofVm(vm)) {
-      if (MoveRecords.undecided(attempt)) {
+      if (AttemptEntries.undecided(attempt)) {
         moves.abort(attempt, stopped ? "the guest was shut off" : "its owner started it");
       }
     }

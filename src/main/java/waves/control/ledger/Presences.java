@@ -24,7 +24,7 @@ import waves.site.Limits;
  * that it is gone, or its time is up. A VM that was never seen has no time limit, nor has a spread
  * group's distance.
  */
-record Presences(Ledger ledger, EventRecords told, long epochMs) {
+record Presences(Ledger ledger, EventEntries told, long epochMs) {
   /** How long a VM that has ended may only be rebooting. */
   static final long REBOOT_MS = 120_000;
 
@@ -83,7 +83,7 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
       ledger.fleet().groups().review(vm.group(), epochMs);
       return;
     }
-    Newcomers.noteStop(ledger.fleet(), vm);
+    NewcomerVms.noteStop(ledger.fleet(), vm);
     boolean lost = mayHaveCrashed(vm);
     if (vm.unwatched()) {
       noteDeath(vm);
@@ -242,7 +242,7 @@ record Presences(Ledger ledger, EventRecords told, long epochMs) {
     Fleet fleet = ledger.fleet();
     fleet.observe(vm, row -> row.setPresence(Presence.PRESENT).clearAwaitedUntilEpochMs());
     told.ofVm(Kind.FOUND, vm, "");
-    Newcomers.turnUp(fleet, vm, before);
+    NewcomerVms.turnUp(fleet, vm, before);
     fleet.groups().review(fleet.get(vm).group(), epochMs);
     ledger.reviseForChurn();
   }

@@ -2,7 +2,7 @@ package waves.control.ledger;
 
 import com.google.common.collect.Iterables;
 import java.util.List;
-import waves.control.ledger.rows.HostDrains;
+import waves.control.ledger.rows.NamedRequests;
 import waves.control.proto.DrainPause;
 import waves.control.proto.ProgramRun;
 import waves.control.proto.Request;
@@ -90,7 +90,7 @@ public record ProgramRuns(Ledger ledger) {
     }
   }
 
-  private HostDrains drains() {
+  private NamedRequests drains() {
     return ledger.fleet().hostDrains();
   }
 }

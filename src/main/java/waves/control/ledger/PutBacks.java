@@ -10,7 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import waves.control.ledger.rows.Demand;
+import waves.control.ledger.rows.RankedRequest;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.Journey;
 import waves.control.proto.Reply;
@@ -156,7 +156,7 @@ record PutBacks(Ledger ledger, Fleet fleet, long epochMs) {
     return placedSince
         || vm.hasMove()
         || vm.request().getCancelledDrainsList().contains(drain.getId())
-        || (vm.first(Demand.Kind.EVACUATION) instanceof Demand night
+        || (vm.first(RankedRequest.Kind.EVACUATION) instanceof RankedRequest night
             && !vm.cancelled()
             && !night.halls().contains(hall));
   }

@@ -5,13 +5,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.rows.Demand;
-import waves.control.ledger.rows.Demand.Hold;
-import waves.control.ledger.rows.Demand.Kind;
-import waves.control.ledger.rows.Demand.State;
 import waves.control.ledger.rows.GroupState;
-import waves.control.ledger.rows.HostDrains.Claim;
+import waves.control.ledger.rows.NamedRequests.Claim;
 import waves.control.ledger.rows.OwnMove;
+import waves.control.ledger.rows.RankedRequest;
+import waves.control.ledger.rows.RankedRequest.Hold;
+import waves.control.ledger.rows.RankedRequest.Kind;
+import waves.control.ledger.rows.RankedRequest.State;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmState.Standing;
 import waves.control.proto.Request;
@@ -31,10 +31,10 @@ record RankedRequests(
    * come a move back, the drains to other halls, the evacuation once it has started, and last the
    * drains within the hall. Of two drains the later leads, as it does of a drain and a move back.
    */
-  List<Demand> list() {
-    List<Demand> ranked = new ArrayList<>(1 + claims.size());
+  List<RankedRequest> list() {
+    List<RankedRequest> ranked = new ArrayList<>(1 + claims.size());
     if (group.drainedTo() instanceof String hall && mayMove() && vm.goal() == null) {
-      ranked.add(new Demand(Kind.REJOIN, List.of(hall), hall.equals(here()), State.ACTIVE));
+      ranked.add(new RankedRequest(Kind.REJOIN, List.of(hall), hall.equals(here()), State.ACTIVE));
     }
     if (vm.hasMove()) {
       ranked.add(moveBack(vm.move()));
@@ -74,19 +74,19 @@ record RankedRequests(
         && claim.drain() < vm.evacuation().getRequest();
   }
 
-  private Demand evacuation() {
-    return new Demand(
+  private RankedRequest evacuation() {
+    return new RankedRequest(
         Kind.EVACUATION,
         group.narrow(fleet.requests().get(vm.evacuation().getRequest()).getToHallsList()),
         vm.standing() == Standing.MET,
         vm.cancelled() ? State.CANCELLED : activeIf(vm.goal() != null));
   }
 
-  private Demand moveBack(OwnMove undo) {
+  private RankedRequest moveBack(OwnMove undo) {
     boolean active = vm.undoing() && !group.mustGoOn() && !yieldsToADrain(undo);
     Request named = named();
     boolean paused = named != null && !named.getPaused().isEmpty();
-    return new Demand(
+    return new RankedRequest(
         Kind.MOVE_BACK,
         named == null ? 0 : named.getId(),
         List.of(undo.hall()),
@@ -137,9 +137,9 @@ record RankedRequests(
             .toList();
   }
 
-  private Demand across(Claim claim) {
+  private RankedRequest across(Claim claim) {
     List<String> halls = group.narrow(claim.halls());
-    return new Demand(
+    return new RankedRequest(
         Kind.DRAIN_ACROSS,
         claim.drain(),
         halls,
@@ -148,10 +148,10 @@ record RankedRequests(
         claim.holds());
   }
 
-  private Demand within(Claim claim) {
+  private RankedRequest within(Claim claim) {
     // A cancel of a mate holds it too.
     boolean active = claim.active() && claims.stream().anyMatch(Claim::active);
-    return new Demand(
+    return new RankedRequest(
         Kind.DRAIN_WITHIN,
         claim.drain(),
         vm.group().isEmpty() ? claim.halls() : List.of(here()),

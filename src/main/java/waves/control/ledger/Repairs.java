@@ -15,7 +15,10 @@ final class Repairs {
    * follow it.
    */
   static void check(
-      Ledger ledger, MoveRecords moves, Collection<Attempt> attempts, Consumer<String> breached) {
+      Ledger ledger,
+      AttemptEntries moves,
+      Collection<Attempt> attempts,
+      Consumer<String> breached) {
     for (Attempt earlier : List.copyOf(attempts)) {
       Attempt attempt = ledger.attempts().find(earlier.getId());
       String breach = attempt == null ? null : Invariants.of(ledger, attempt);
@@ -25,7 +28,7 @@ final class Repairs {
       breached.accept(breach);
       if (Invariants.unknownPart(ledger.fleet(), attempt) != null) {
         ledger.attempts().put(Attempts.settled(attempt));
-      } else if (MoveRecords.undecided(attempt)) {
+      } else if (AttemptEntries.undecided(attempt)) {
         moves.abort(attempt, "the schedulers' record of the move was inconsistent");
       }
     }

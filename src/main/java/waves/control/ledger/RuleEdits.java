@@ -5,7 +5,7 @@ import com.google.common.collect.MultimapBuilder;
 import java.util.LinkedHashMap;
 import java.util.List;
 import waves.control.ledger.history.Details;
-import waves.control.ledger.inventory.Intake.Difference;
+import waves.control.ledger.inventory.InventoryIntake.Difference;
 import waves.control.ledger.tables.RowCodec;
 import waves.control.ledger.tables.RowTable;
 import waves.control.ledger.tables.Tables;

@@ -31,7 +31,7 @@ public record ShutOffVms(Ledger ledger) {
   /** The host's shut-off VMs that stay, though no `waves leave` covers them. */
   public List<String> notLeft(String host, @Nullable Listing listing) {
     Set<String> left = leftByName(host);
-    return new Definitions(ledger)
+    return new ShutOffDefinitions(ledger)
         .staying(host, listing).stream().filter(vm -> !left.contains(vm)).toList();
   }
 
@@ -52,8 +52,18 @@ public record ShutOffVms(Ledger ledger) {
         : leftByName(name)::contains;
   }
 
+  /**
+   * Whether a {@link VmState#stranded stranded} VM has no more use for its disks, because it is
+   * left on its host, or that host is back without it.
+   */
+  public boolean isGivenUp(VmState vm) {
+    AgentState agent = ledger.agent(vm.host().name());
+    return !(agent.getOff() || agent.getShutOffList().contains(vm.name()))
+        || leftOn(vm.host().name()).test(vm.name());
+  }
+
   /** Calls off the moves of the VMs that an entry has left. One that is committed goes on. */
-  void releaseLeft(MoveRecords moves, Presences presences) {
+  void releaseLeft(AttemptEntries moves, Presences presences) {
     Fleet fleet = ledger.fleet();
     Map<String, Predicate<String>> left = new HashMap<>();
     boolean released = false;
@@ -63,7 +73,7 @@ public record ShutOffVms(Ledger ledger) {
           && !ledger.attempts().mayRevert(vm.name())) {
         String reason = "it is left shut off on " + host;
         ledger.attempts().ofVm(vm.name()).stream()
-            .filter(MoveRecords::undecided)
+            .filter(AttemptEntries::undecided)
             .toList()
             .forEach(attempt -> moves.abort(attempt, reason));
         presences.release(fleet.get(vm.name()), reason);
@@ -90,7 +100,7 @@ public record ShutOffVms(Ledger ledger) {
   }
 
   /** Applies `waves leave`. */
-  Reply.Builder apply(Leave command, EventRecords events) throws Refusal {
+  Reply.Builder apply(Leave command, EventEntries events) throws Refusal {
     List<AgentState> changed = requireKnown(command);
     int count = 0;
     for (AgentState agent : changed) {

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.ledger.rows.GroupState;
-import waves.control.ledger.rows.HostDrains.Claim;
+import waves.control.ledger.rows.NamedRequests.Claim;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmState.Absentee;
 import waves.control.ledger.tables.NotLogged;

@@ -22,8 +22,8 @@ import waves.control.proto.StorageUse;
 import waves.site.Store;
 
 /**
- * The part of a {@link Census} that is about what guests have open. It is logged so that a guest
- * counts on its storage while its host is silent, under any leader.
+ * The part of a {@link ListingCheck} that is about what guests have open. It is logged so that a
+ * guest counts on its storage while its host is silent, under any leader.
  */
 public final class StorageCensus {
   /** So many of a host's forwards are logged. */
@@ -110,7 +110,7 @@ public final class StorageCensus {
     Set<String> found = record.getFoundList().stream().map(Guest::getVm).collect(toSet());
     Set<String> servers = new TreeSet<>();
     Set<OpenFile> files = new LinkedHashSet<>();
-    for (Guest guest : Census.unexplained(ledger, host, listing)) {
+    for (Guest guest : ListingCheck.unexplained(ledger, host, listing)) {
       if (!found.contains(guest.getVm())) {
         servers.addAll(guest.getDiskServersList());
         files(ledger, guest, listing)

@@ -8,9 +8,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import waves.control.ledger.rows.Demand;
-import waves.control.ledger.rows.HostDrains;
+import waves.control.ledger.rows.NamedRequests;
 import waves.control.ledger.rows.OwnMove;
+import waves.control.ledger.rows.RankedRequest;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.EventRecord;
 import waves.control.proto.MoveVms;
@@ -34,7 +34,7 @@ record TargetedMoves(Ledger ledger, Fleet fleet, long epochMs) {
 
   Reply.Builder move(MoveVms asked) throws Refusal {
     List<VmState> named = new MoveCommands(ledger, fleet, epochMs).lookUp(asked.getVmsList());
-    Target target = Targets.named(asked.getTo(), fleet.site().hosts());
+    Target target = MoveTargets.named(asked.getTo(), fleet.site().hosts());
     Map<String, Target> targets = new LinkedHashMap<>();
     List<VmState> replaced = new ArrayList<>(named);
     for (VmState vm : named) {
@@ -55,7 +55,7 @@ record TargetedMoves(Ledger ledger, Fleet fleet, long epochMs) {
         replaced.add(mate);
       }
     }
-    new Targets(ledger).requireRoom(targets);
+    new MoveTargets(ledger).requireRoom(targets);
     var drains = new DrainCommands(ledger, epochMs);
     drains.requireRoomForOneMore();
     replaced.forEach(vm -> new MovesBack(ledger).end(fleet.get(vm.name())));
@@ -119,7 +119,7 @@ record TargetedMoves(Ledger ledger, Fleet fleet, long epochMs) {
         .anyMatch(one ->
             one.present()
                 && one.pending()
-                && one.first(Demand.Kind.EVACUATION) instanceof Demand night
+                && one.first(RankedRequest.Kind.EVACUATION) instanceof RankedRequest night
                 && !night.halls().contains(target.hall()))) {
       throw new Refusal(
           "%s has been asked to move to another hall than \"%s\"; call that off with `%s` first"
@@ -131,7 +131,7 @@ record TargetedMoves(Ledger ledger, Fleet fleet, long epochMs) {
           "%s has been asked to move to hall \"%s\"; call that off with `%s` first"
               .formatted(subject, shared.hall(), cancel));
     }
-    for (HostDrains.Claim claim : fleet.groups().of(vm.group()).claims()) {
+    for (NamedRequests.Claim claim : fleet.groups().of(vm.group()).claims()) {
       if (group.size() > 1
           && claim.active()
           && claim.crosses()
@@ -290,7 +290,7 @@ record TargetedMoves(Ledger ledger, Fleet fleet, long epochMs) {
     fleet.hostDrains().put(request);
     fleet.hostDrains().forgetOldest();
     enrol(request, targets);
-    new EventRecords(ledger, epochMs)
+    new EventEntries(ledger, epochMs)
         .ofDrain(EventRecord.Kind.DRAIN, request.getName(), "", "asked for");
   }
 

@@ -6,11 +6,11 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.inventory.SiteIndex;
-import waves.control.ledger.rows.Demand;
 import waves.control.ledger.rows.GroupState;
-import waves.control.ledger.rows.HostDrains;
-import waves.control.ledger.rows.HostDrains.Claim;
+import waves.control.ledger.rows.NamedRequests;
+import waves.control.ledger.rows.NamedRequests.Claim;
 import waves.control.ledger.rows.OwnMove;
+import waves.control.ledger.rows.RankedRequest;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmState.Absentee;
 import waves.control.ledger.rows.VmState.Standing;
@@ -36,7 +36,7 @@ final class VmStates {
   private static final Comparator<Request> URGENCY =
       Comparator.comparingInt((Request drain) -> -drain.getPriority())
           .thenComparing(drain -> drain.getClock().getWithinS() == 0)
-          .thenComparingLong(HostDrains::deadlineEpochMs);
+          .thenComparingLong(NamedRequests::deadlineEpochMs);
 
   private VmStates() {}
 
@@ -194,9 +194,9 @@ final class VmStates {
     Fleet fleet = ranked.fleet();
     Request urgent = ranked.claims().isEmpty() ? null : mostUrgent(ranked.claims(), fleet);
     boolean awaitsMates = false;
-    for (Demand request : vm.requests()) {
-      if (request.state() != Demand.State.ACTIVE
-          || (awaitsMates && request.kind() != Demand.Kind.DRAIN_WITHIN)) {
+    for (RankedRequest request : vm.requests()) {
+      if (request.state() != RankedRequest.State.ACTIVE
+          || (awaitsMates && request.kind() != RankedRequest.Kind.DRAIN_WITHIN)) {
         continue;
       }
       VmState next =
@@ -235,8 +235,9 @@ final class VmStates {
   }
 
   /** A group changes halls together, so it waits for a member's move back within the hall. */
-  private static boolean wouldLeaveAMate(VmState vm, Demand request, Fleet fleet) {
-    return (request.kind() == Demand.Kind.DRAIN_ACROSS || request.kind() == Demand.Kind.EVACUATION)
+  private static boolean wouldLeaveAMate(VmState vm, RankedRequest request, Fleet fleet) {
+    return (request.kind() == RankedRequest.Kind.DRAIN_ACROSS
+            || request.kind() == RankedRequest.Kind.EVACUATION)
         && !vm.staysInHall()
         && fleet.mateMovingBack(vm) != null;
   }
@@ -265,7 +266,7 @@ final class VmStates {
 
   /** Null if the VM is where the drain takes its group, and its next request may move it. */
   private static @Nullable VmState drainedAcross(
-      VmState vm, Demand drain, Request urgent, RankedRequests ranked) {
+      VmState vm, RankedRequest drain, Request urgent, RankedRequests ranked) {
     Fleet fleet = ranked.fleet();
     List<String> halls = drain.halls();
     Goal night = vm.goal();

@@ -3,7 +3,7 @@ package waves.control.replica;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import waves.control.SchedulerEffects;
-import waves.control.leader.log.Outbox;
+import waves.control.leader.log.SubmittedEntries;
 import waves.control.ledger.HeavyCommands;
 import waves.control.ledger.LedgerReplica;
 import waves.control.proto.Entry;
@@ -14,7 +14,7 @@ import waves.control.proto.Entry;
  * lent. The leader meanwhile goes on renewing leases and answering reads from the committed ledger.
  * Its other entries wait here, since each decision rests on the one before it.
  */
-final class DecisionQueue implements Outbox.Log {
+final class DecisionQueue implements SubmittedEntries.Log {
   private record Waiting(Entry entry, boolean isHeld) {}
 
   private final long term;

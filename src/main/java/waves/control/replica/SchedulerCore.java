@@ -17,7 +17,7 @@ import waves.control.leader.LeaderView;
 import waves.control.ledger.Invariants;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.LedgerReplica;
-import waves.control.ledger.inventory.Intake;
+import waves.control.ledger.inventory.InventoryIntake;
 import waves.control.proto.CloudChanges;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
@@ -90,8 +90,8 @@ public final class SchedulerCore {
     applied(term, entry, null, nowS);
   }
 
-  /** For a caller that has already made the {@link Intake} of the entry's command. */
-  public void applied(long term, Entry entry, @Nullable Intake intake, double nowS) {
+  /** For a caller that has already made the {@link InventoryIntake} of the entry's command. */
+  public void applied(long term, Entry entry, @Nullable InventoryIntake intake, double nowS) {
     if (LedgerReplica.isToHold(entry)) {
       stored.hold(entry, intake);
       if (decisions != null && term == leadership) {

@@ -12,8 +12,8 @@ import waves.control.ledger.Attempts;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.LedgerReplica;
 import waves.control.ledger.LedgerReplica.Stored;
-import waves.control.ledger.Snapshots;
-import waves.control.ledger.inventory.Intake;
+import waves.control.ledger.LedgerSnapshots;
+import waves.control.ledger.inventory.InventoryIntake;
 import waves.control.proto.Entry;
 import waves.control.proto.EventRecord;
 import waves.control.proto.Snapshot;
@@ -64,7 +64,7 @@ public final class StoredLedger {
     if (replica != null) {
       return replica.committed();
     } else if (converted == null) {
-      converted = Snapshots.restore(handOver(false));
+      converted = LedgerSnapshots.restore(handOver(false));
     }
     return converted;
   }
@@ -97,7 +97,7 @@ public final class StoredLedger {
     }
     if (attempts == null) {
       Snapshot part = Format5Conversion.snapshot(requireNonNull(released).handOverAttempts());
-      attempts = Snapshots.restore(part).attempts();
+      attempts = LedgerSnapshots.restore(part).attempts();
     }
     return attempts;
   }
@@ -120,7 +120,7 @@ public final class StoredLedger {
   }
 
   /** Keeps a committed command that is yet to be decided. */
-  void hold(Entry entry, @Nullable Intake intake) {
+  void hold(Entry entry, @Nullable InventoryIntake intake) {
     if (entry.getLeadership() == 0) {
       // No decision will follow it, so to hold it would lose it in silence.
       throw new IllegalStateException(

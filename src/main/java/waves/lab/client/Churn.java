@@ -12,7 +12,7 @@ import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.MoveVms;
-import waves.lab.cluster.Guests;
+import waves.lab.cluster.GuestLocations;
 import waves.site.Site;
 import waves.site.Vm;
 
@@ -24,12 +24,12 @@ public final class Churn {
   private static final double LONGEST_PAUSE_S = 1.5;
 
   private final Client client;
-  private final Guests guests;
+  private final GuestLocations guests;
   private final List<Vm> vms;
   private final SplittableRandom random;
   private final Deque<String> cancelled = new ArrayDeque<>();
 
-  public Churn(Client client, Guests guests, Site site, long seed) {
+  public Churn(Client client, GuestLocations guests, Site site, long seed) {
     this.client = client;
     this.guests = guests;
     vms = site.moving();
@@ -42,7 +42,7 @@ public final class Churn {
       sleep(random.nextExponential() * MEAN_GAP_S);
       int roll = random.nextInt(100);
       if (roll < 10) {
-        List<Guests.Copy> busy = guests.busy();
+        List<GuestLocations.Copy> busy = guests.busy();
         cancel(busy.isEmpty() ? anyVm() : busy.get(random.nextInt(busy.size())).vm());
       } else if (roll < 35) {
         cancel(anyVm());

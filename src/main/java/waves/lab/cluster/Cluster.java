@@ -19,8 +19,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import waves.lab.link.LinkNews;
 import waves.lab.relay.Cut;
-import waves.lab.relay.Meter;
 import waves.lab.relay.Relay;
+import waves.lab.relay.RelayMeter;
 import waves.net.CertificateAuthority;
 import waves.net.ClusterFile;
 import waves.net.ClusterFile.Scheduler;
@@ -51,16 +51,16 @@ public final class Cluster implements AutoCloseable {
   private static final int LOG_LINES_SHOWN = 12;
 
   private final LabPlan plan;
-  private final Layout layout;
+  private final LabLayout layout;
   private final Watcher watcher;
-  private final Processes processes;
+  private final ChildProcesses processes;
   private final Consoles consoles = new Consoles();
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final List<LinkFeed> feeds = new ArrayList<>();
   private final Set<String> mayExit = ConcurrentHashMap.newKeySet();
   private final Path sockets;
-  private final @Nullable Cores cores;
+  private final @Nullable LinkCores cores;
   private @Nullable Relay relay;
   private @Nullable HallNetwork hallNetwork;
   private volatile @Nullable String failure;
@@ -69,8 +69,8 @@ public final class Cluster implements AutoCloseable {
     this.plan = plan;
     this.layout = plan.layout();
     this.watcher = watcher;
-    cores = Cores.of(layout, watcher);
-    processes = new Processes(plan.folder(), this::exited);
+    cores = LinkCores.of(layout, watcher);
+    processes = new ChildProcesses(plan.folder(), this::exited);
     // The path of a UNIX socket has room for about a hundred characters.
     sockets = Files.createTempDirectory("waves");
     layout.links().forEach(link -> feeds.add(new LinkFeed(http, link, plan.credentials())));
@@ -82,7 +82,7 @@ public final class Cluster implements AutoCloseable {
     issueCertificates();
     var paths = new ControlPaths(layout, plan.relaysControl());
     if (plan.relaysControl() && !layout.schedulersHere().isEmpty()) {
-      relay = new Relay(paths.wiring(plan.distance()), Meter.OPEN);
+      relay = new Relay(paths.wiring(plan.distance()), RelayMeter.OPEN);
     }
     if (!layout.agentsHere().isEmpty()) {
       hallNetwork = new HallNetwork(plan);
@@ -90,10 +90,10 @@ public final class Cluster implements AutoCloseable {
     var nodes = new Nodes(plan, paths, sockets);
     nodes.useCaches(watcher);
     List<CompletableFuture<Boolean>> listening = new ArrayList<>();
-    for (Layout.Hypervisor each : layout.hypervisorsHere()) {
+    for (LabLayout.Hypervisor each : layout.hypervisorsHere()) {
       listening.add(consoles.attach(processes.start(nodes.hypervisor(each)), each.hosts()));
     }
-    for (Layout.LinkEnd link : layout.linksHere()) {
+    for (LabLayout.LinkEnd link : layout.linksHere()) {
       processes.start(nodes.link(link));
       listening.add(
           feeds.get(layout.links().indexOf(link)).tell(new LinkNews(null, Map.of(), null)));
@@ -106,9 +106,9 @@ public final class Cluster implements AutoCloseable {
   }
 
   private void startAgents(Nodes nodes) throws IOException, InterruptedException {
-    List<Layout.Agent> agents = layout.agentsHere();
+    List<LabLayout.Agent> agents = layout.agentsHere();
     int most = STARTING_A_CORE * Runtime.getRuntime().availableProcessors();
-    var newcomers = new Newcomers(most, layout.schedulers().size(), InstantSource.system());
+    var newcomers = new StartingAgents(most, layout.schedulers().size(), InstantSource.system());
     for (int i = 0; i < agents.size(); i++) {
       while (!newcomers.haveRoom()) {
         check();
@@ -117,7 +117,7 @@ public final class Cluster implements AutoCloseable {
       check();
       watcher.update(
           (double) i / agents.size(), "started %d of %d agents".formatted(i, agents.size()));
-      Node agent = nodes.agent(agents.get(i));
+      LabProcess agent = nodes.agent(agents.get(i));
       newcomers.add(plan.folder().log(agent.id()));
       processes.start(agent);
     }
@@ -160,15 +160,15 @@ public final class Cluster implements AutoCloseable {
     return new ApiClient(outside(), Credentials.load(plan.credentials(), OPERATOR), patience);
   }
 
-  public Guests guests() throws IOException {
-    return new Guests(plan.world().site(), plan.folder().path());
+  public GuestLocations guests() throws IOException {
+    return new GuestLocations(plan.world().site(), plan.folder().path());
   }
 
   public LabPlan plan() {
     return plan;
   }
 
-  public Processes processes() {
+  public ChildProcesses processes() {
     return processes;
   }
 
@@ -274,7 +274,7 @@ public final class Cluster implements AutoCloseable {
     }
   }
 
-  private void exited(Node node, int status) {
+  private void exited(LabProcess node, int status) {
     if (mayExit.contains(node.id())) {
       return;
     }

@@ -27,10 +27,10 @@ final class ControlPaths {
   private static final String SPARE_LOOPBACK = "127.2.0.1";
   private static final String COUNTERS_NODE = "counters";
 
-  private final Layout layout;
+  private final LabLayout layout;
   private final boolean relayed;
 
-  ControlPaths(Layout layout, boolean relayed) {
+  ControlPaths(LabLayout layout, boolean relayed) {
     this.layout = layout;
     this.relayed = relayed;
   }
@@ -52,7 +52,7 @@ final class ControlPaths {
     return relayed ? door(AGENTS_DOOR, scheduler.agent()) : scheduler.agent();
   }
 
-  Address counters(Scheduler caller, Layout.LinkEnd link) {
+  Address counters(Scheduler caller, LabLayout.LinkEnd link) {
     return relayed ? door(caller, link.http()) : link.http();
   }
 
@@ -81,7 +81,7 @@ final class ControlPaths {
           routes.add(new Route(door(one, peer.raft()), peer.raft(), one.id(), peer.id(), false));
         }
       }
-      for (Layout.LinkEnd link : layout.links()) {
+      for (LabLayout.LinkEnd link : layout.links()) {
         routes.add(new Route(door(one, link.http()), link.http(), one.id(), COUNTERS_NODE, false));
       }
     }
@@ -89,9 +89,9 @@ final class ControlPaths {
   }
 
   /** Across machines, agents share their machine's address, and so cannot be told by it. */
-  static Map<String, String> agentsByAddress(Layout layout) {
+  static Map<String, String> agentsByAddress(LabLayout layout) {
     Map<String, String> nodes = new LinkedHashMap<>();
-    Multimaps.index(layout.agents(), Layout.Agent::dialsFrom)
+    Multimaps.index(layout.agents(), LabLayout.Agent::dialsFrom)
         .asMap()
         .forEach((address, agents) -> {
           if (agents.size() == 1) {

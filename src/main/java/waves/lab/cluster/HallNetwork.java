@@ -7,15 +7,15 @@ import java.util.Map;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.EvidenceWriter;
 import waves.lab.relay.Cut;
-import waves.lab.relay.Meter;
 import waves.lab.relay.Relay;
+import waves.lab.relay.RelayMeter;
 import waves.lab.relay.Wiring;
 
 /**
  * Relays the moves within a hall to this machine's hosts, so that cuts hit them and they leave a
  * record.
  */
-final class HallNetwork implements Meter, AutoCloseable {
+final class HallNetwork implements RelayMeter, AutoCloseable {
   private final LabPlan plan;
   private final Map<String, String> hostByNode = new HashMap<>();
   private final EvidenceWriter evidence;
@@ -23,7 +23,7 @@ final class HallNetwork implements Meter, AutoCloseable {
 
   HallNetwork(LabPlan plan) throws IOException {
     this.plan = plan;
-    Layout layout = plan.layout();
+    LabLayout layout = plan.layout();
     layout.agents().forEach(agent -> hostByNode.put(agent.node(), agent.host().name()));
     evidence = new EvidenceWriter(plan.folder().path(), layout.hallNetworkOn(layout.here()));
     List<Wiring.Route> routes =

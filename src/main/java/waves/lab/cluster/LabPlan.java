@@ -21,7 +21,7 @@ import waves.world.World;
 public record LabPlan(
     World world,
     RunFolder folder,
-    Layout layout,
+    LabLayout layout,
     Path credentials,
     int scale,
     double roundTripS,

@@ -22,7 +22,7 @@ final class LinkFeed implements AutoCloseable {
   private static final Duration RETRY = Duration.ofMillis(100);
 
   private final HttpClient http;
-  private final Layout.LinkEnd link;
+  private final LabLayout.LinkEnd link;
   private final Path credentials;
   private final Thread sender;
   private final Map<String, String> hostByVm = new HashMap<>();
@@ -31,7 +31,7 @@ final class LinkFeed implements AutoCloseable {
   private @Nullable List<Cut> cuts;
   private @Nullable CompletableFuture<Boolean> unsent;
 
-  LinkFeed(HttpClient http, Layout.LinkEnd link, Path credentials) {
+  LinkFeed(HttpClient http, LabLayout.LinkEnd link, Path credentials) {
     this.http = http;
     this.link = link;
     this.credentials = credentials;

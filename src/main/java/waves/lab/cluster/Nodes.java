@@ -14,7 +14,7 @@ import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import waves.agent.AgentJvm;
-import waves.lab.cluster.Node.Role;
+import waves.lab.cluster.LabProcess.Role;
 import waves.lab.hypervisor.HypervisorMain;
 import waves.lab.hypervisor.StandInDriver;
 import waves.lab.link.LinkProcess;
@@ -90,7 +90,7 @@ public final class Nodes {
     return command;
   }
 
-  Node scheduler(Scheduler scheduler, double sparePct) throws IOException {
+  LabProcess scheduler(Scheduler scheduler, double sparePct) throws IOException {
     String id = scheduler.id();
     List<String> options = new ArrayList<>(paths.resolver(scheduler, folder.setup()));
     options.addAll(Jvms.forScheduler(plan.world().site().vms().size()));
@@ -105,7 +105,7 @@ public final class Nodes {
     option(command, "--listen-raft", scheduler.raft());
     option(command, "--listen-agents", paths.agentsListener(scheduler));
     option(command, "--listen-api", scheduler.api());
-    for (Layout.LinkEnd link : plan.layout().links()) {
+    for (LabLayout.LinkEnd link : plan.layout().links()) {
       Address counters = paths.counters(scheduler, link);
       option(command, "--counters", "http://" + counters + LinkProcess.COUNTERS_PATH);
     }
@@ -119,10 +119,10 @@ public final class Nodes {
     shared(command, id);
     List<Integer> ports =
         List.of(scheduler.raft().port(), scheduler.agent().port(), scheduler.api().port());
-    return new Node(Role.SCHEDULER, id, ports, folder.data(id), command);
+    return new LabProcess(Role.SCHEDULER, id, ports, folder.data(id), command);
   }
 
-  Node agent(Layout.Agent agent) throws IOException {
+  LabProcess agent(LabLayout.Agent agent) throws IOException {
     List<String> command = new ArrayList<>(List.of("env"));
     AgentJvm.ENVIRONMENT.forEach((name, value) -> option(command, name, value));
     command.add(AgentJvm.java());
@@ -131,7 +131,8 @@ public final class Nodes {
     command.addAll(Jvms.priorities());
     command.addAll(agentCompilers);
     command.addAll(agentArguments(agent));
-    return new Node(Role.AGENT, agent.host().name(), List.of(agent.listen().port()), null, command);
+    return new LabProcess(
+        Role.AGENT, agent.host().name(), List.of(agent.listen().port()), null, command);
   }
 
   /**
@@ -156,7 +157,7 @@ public final class Nodes {
     }
   }
 
-  private List<String> agentArguments(Layout.Agent agent) {
+  private List<String> agentArguments(LabLayout.Agent agent) {
     List<String> command = new ArrayList<>(agentClasses);
     command.addAll(List.of(MAIN, "lab-agent"));
     option(command, "--host", agent.host().name());
@@ -179,7 +180,7 @@ public final class Nodes {
     return command;
   }
 
-  Node hypervisor(Layout.Hypervisor hypervisor) throws IOException {
+  LabProcess hypervisor(LabLayout.Hypervisor hypervisor) throws IOException {
     Emulation qemu = plan.qemu();
     Class<?> main = qemu == null ? HypervisorMain.class : QemuMain.class;
     List<String> command =
@@ -198,10 +199,10 @@ public final class Nodes {
     }
     option(command, "--witness", hypervisor.name());
     hypervisor.hosts().forEach(host -> option(command, "--host", host));
-    return new Node(Role.HYPERVISOR, hypervisor.name(), List.of(), null, command);
+    return new LabProcess(Role.HYPERVISOR, hypervisor.name(), List.of(), null, command);
   }
 
-  Node link(Layout.LinkEnd link) throws IOException {
+  LabProcess link(LabLayout.LinkEnd link) throws IOException {
     List<Route> routes =
         plan.layout().agents().stream().flatMap(agent -> routes(link, agent).stream()).toList();
     List<Integer> ports = new ArrayList<>(List.of(link.http().port()));
@@ -220,13 +221,13 @@ public final class Nodes {
     List<String> command =
         java(folder.tag(), Jvms.forServer(SMALL_JVM), serverClasses, LinkProcess.class.getName());
     command.addAll(List.of(folder.path().toString(), setup.toString()));
-    return new Node(Role.LINK, link.witness(), ports, null, command);
+    return new LabProcess(Role.LINK, link.witness(), ports, null, command);
   }
 
   /** Each link of a path relays to the next, and the last to the agent. */
-  private List<Route> routes(Layout.LinkEnd link, Layout.Agent agent) {
+  private List<Route> routes(LabLayout.LinkEnd link, LabLayout.Agent agent) {
     List<Route> routes = new ArrayList<>();
-    for (List<Layout.Leg> legs : agent.byPath().values()) {
+    for (List<LabLayout.Leg> legs : agent.byPath().values()) {
       for (int i = 0; i < legs.size(); i++) {
         Hop hop = legs.get(i).hop();
         if (hop.link().name().equals(link.link())) {

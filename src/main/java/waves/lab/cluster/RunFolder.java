@@ -34,7 +34,7 @@ public record RunFolder(Path path) {
       }
       Files.createFile(path.resolve(MARK));
     }
-    if (!Survivors.of(this).isEmpty()) {
+    if (!RunningProcesses.of(this).isEmpty()) {
       throw new BadInput("a lab is running in " + path + "; stop it with: waves lab down " + path);
     }
     for (Path old : List.of(clusterFile(), site(), setup())) {

@@ -13,8 +13,8 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import waves.lab.cluster.ChildProcesses;
 import waves.lab.cluster.Cluster;
-import waves.lab.cluster.Processes;
 import waves.lab.relay.Cut;
 import waves.site.Host;
 import waves.site.Site;
@@ -32,7 +32,7 @@ final class Damage {
   private record Skew(double offsetS, double gain) {}
 
   private final Cluster cluster;
-  private final Processes processes;
+  private final ChildProcesses processes;
   private final Multiset<String> dead = HashMultiset.create();
   private final Multiset<String> withoutLibvirt = HashMultiset.create();
   private final Multiset<String> frozen = HashMultiset.create();

@@ -10,8 +10,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.Event.Scope;
-import waves.lab.cluster.Node;
-import waves.lab.cluster.Processes;
+import waves.lab.cluster.ChildProcesses;
+import waves.lab.cluster.LabProcess;
 
 /** Records as faults the schedulers and agents that someone outside the lab kills or freezes. */
 public final class Sentry {
@@ -21,21 +21,21 @@ public final class Sentry {
   private static final double SEARCH_GAP_S = 0.5;
 
   private static final class Watched {
-    final Node node;
+    final LabProcess node;
     long pid;
     double wellAtS = nowS();
     double searchedAtS;
     @Nullable Integer fault;
 
-    Watched(Node node) {
+    Watched(LabProcess node) {
       this.node = node;
     }
   }
 
-  private final Processes processes;
+  private final ChildProcesses processes;
   private final Consumer<Event> evidence;
 
-  public Sentry(Processes processes, Consumer<Event> evidence) {
+  public Sentry(ChildProcesses processes, Consumer<Event> evidence) {
     this.processes = processes;
     this.evidence = evidence;
   }
@@ -74,7 +74,7 @@ public final class Sentry {
       }
     } else if (fault == null) {
       int id = OutsideFault.newId();
-      Scope scope = one.node.role() == Node.Role.AGENT ? Scope.AGENTS : Scope.SCHEDULERS;
+      Scope scope = one.node.role() == LabProcess.Role.AGENT ? Scope.AGENTS : Scope.SCHEDULERS;
       evidence.accept(
           new Event.FaultBegan(
               one.wellAtS, id, trouble, scope, List.of(one.node.name()), List.of()));

@@ -47,7 +47,7 @@ record Console(StandIn standIn, Consumer<List<String>> tellLab) {
       case "turn/2" ->
           standIn.machines().forEach(machine -> machine.turn(first, Power.valueOf(words.get(2))));
       case "busy/0" -> {
-        tellHosts("busy-sources", Copy::isSending);
+        tellHosts("busy-sources", GuestCopy::isSending);
         tellHosts(
             "busy-destinations",
             copy -> copy.is(Guest.State.RECEIVING) || copy.is(Guest.State.RECEIVED));
@@ -68,7 +68,7 @@ record Console(StandIn standIn, Consumer<List<String>> tellLab) {
     standIn.create(vm, host, memoryBytes, vcpus, Steps.constant(load));
   }
 
-  private void tellHosts(String label, Predicate<Copy> busy) {
+  private void tellHosts(String label, Predicate<GuestCopy> busy) {
     Stream<String> hosts =
         standIn.machines().stream()
             .filter(machine -> machine.hasAny(busy))

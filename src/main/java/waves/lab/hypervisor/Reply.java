@@ -12,7 +12,7 @@ import java.util.Objects;
 import waves.agent.hypervisor.ForeignCopyException;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.OwnerActedException;
-import waves.agent.hypervisor.Progress;
+import waves.agent.hypervisor.PreCopyProgress;
 import waves.agent.hypervisor.ResumeRefusedException;
 
 /**
@@ -50,7 +50,7 @@ record Reply(long id, String refusal, List<Double> numbers, List<Guest> guests, 
         id, Objects.requireNonNullElse(why.getMessage(), why.toString()), kind, List.of());
   }
 
-  static Reply of(long id, Progress progress) {
+  static Reply of(long id, PreCopyProgress progress) {
     return done(
         id,
         progress.sentBytes(),
@@ -60,8 +60,9 @@ record Reply(long id, String refusal, List<Double> numbers, List<Guest> guests, 
         progress.idle() ? 1 : 0);
   }
 
-  Progress progress() {
-    return new Progress(whole(0), whole(1), (int) whole(2), numbers.get(3)).withIdle(whole(4) == 1);
+  PreCopyProgress progress() {
+    return new PreCopyProgress(whole(0), whole(1), (int) whole(2), numbers.get(3))
+        .withIdle(whole(4) == 1);
   }
 
   long whole(int index) {
@@ -99,7 +100,7 @@ record Reply(long id, String refusal, List<Double> numbers, List<Guest> guests, 
               in.readDouble(),
               in.readUTF()));
     }
-    return new Reply(id, refusal, numbers, guests, Wire.readBytes(in));
+    return new Reply(id, refusal, numbers, guests, DriverConnection.readBytes(in));
   }
 
   void write(DataOutput out) throws IOException {
@@ -117,6 +118,6 @@ record Reply(long id, String refusal, List<Double> numbers, List<Guest> guests, 
       out.writeDouble(guest.vcpus());
       out.writeUTF(guest.obstacle());
     }
-    Wire.writeBytes(body, out);
+    DriverConnection.writeBytes(body, out);
   }
 }

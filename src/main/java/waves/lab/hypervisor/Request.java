@@ -64,7 +64,7 @@ record Request(
         in.readUTF(),
         in.readLong(),
         in.readDouble(),
-        Wire.readBytes(in));
+        DriverConnection.readBytes(in));
   }
 
   void write(DataOutput out) throws IOException {
@@ -74,6 +74,6 @@ record Request(
     out.writeUTF(vm);
     out.writeLong(attempt);
     out.writeDouble(value);
-    Wire.writeBytes(body, out);
+    DriverConnection.writeBytes(body, out);
   }
 }

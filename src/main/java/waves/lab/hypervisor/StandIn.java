@@ -33,7 +33,7 @@ final class StandIn implements Closeable {
   /** Null in a hall whose VMs have no disks. */
   @Nullable StandInDisks disks;
 
-  private final Map<String, Machine> machines = new LinkedHashMap<>();
+  private final Map<String, StandInHost> machines = new LinkedHashMap<>();
   private final Path socket;
   private final ServerSocketChannel listener;
 
@@ -43,18 +43,18 @@ final class StandIn implements Closeable {
     this.socket = socket;
     this.traps = traps;
     this.evidence = evidence;
-    hosts.forEach(host -> machines.put(host, new Machine(host, scale, workloads, evidence)));
+    hosts.forEach(host -> machines.put(host, new StandInHost(host, scale, workloads, evidence)));
     listener =
         ServerSocketChannel.open(StandardProtocolFamily.UNIX)
             .bind(UnixDomainSocketAddress.of(socket), BACKLOG);
   }
 
-  Collection<Machine> machines() {
+  Collection<StandInHost> machines() {
     return machines.values();
   }
 
-  Machine machine(String host) throws IOException {
-    Machine machine = machines.get(host);
+  StandInHost machine(String host) throws IOException {
+    StandInHost machine = machines.get(host);
     if (machine == null) {
       throw new IOException("this hypervisor does not serve " + host);
     }
@@ -81,7 +81,7 @@ final class StandIn implements Closeable {
   void playOwners() {
     while (true) {
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
-      machines.values().forEach(Machine::resumeThoseDue);
+      machines.values().forEach(StandInHost::resumeThoseDue);
     }
   }
 
@@ -89,7 +89,7 @@ final class StandIn implements Closeable {
   void serve() throws IOException {
     try {
       while (true) {
-        var wire = new Wire(listener.accept());
+        var wire = new DriverConnection(listener.accept());
         // A stream blocks at every read, which costs far more CPU on a virtual thread.
         Thread.ofPlatform().daemon().start(() -> converse(wire));
       }
@@ -98,13 +98,13 @@ final class StandIn implements Closeable {
     }
   }
 
-  private void converse(Wire wire) {
+  private void converse(DriverConnection wire) {
     try (wire) {
       Request request = Request.read(wire.in);
       try {
-        Machine machine = machine(request.host());
+        StandInHost machine = machine(request.host());
         if (request.verb() == Request.Verb.ATTACH) {
-          new Commands(machine, machine.attach(wire), wire, traps, disks).serve();
+          new StandInCommands(machine, machine.attach(wire), wire, traps, disks).serve();
         } else {
           new Streams(machine, wire, traps).serve(request);
         }
@@ -120,7 +120,7 @@ final class StandIn implements Closeable {
   @Override
   public void close() throws IOException {
     listener.close();
-    machines().forEach(Machine::cutOff);
+    machines().forEach(StandInHost::cutOff);
     Files.deleteIfExists(socket);
   }
 }

@@ -21,26 +21,27 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import waves.agent.compression.Codec;
 import waves.agent.hypervisor.Capability;
-import waves.agent.hypervisor.Codecs;
 import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Glances;
 import waves.agent.hypervisor.Guest;
+import waves.agent.hypervisor.GuestMonitoring;
 import waves.agent.hypervisor.Hypervisor;
-import waves.agent.hypervisor.Monitoring;
-import waves.agent.hypervisor.Progress;
+import waves.agent.hypervisor.PreCopyProgress;
 import waves.agent.hypervisor.Recovery;
 import waves.agent.hypervisor.References;
+import waves.agent.hypervisor.ReplaceableCodecs;
 import waves.agent.hypervisor.ShutOffGuests;
 import waves.world.VirtualSwitches;
 
 /** One attachment to one host. Commands share a connection, and each stream has its own. */
-final class StandInClient implements Hypervisor, Monitoring, Codecs, Recovery, ShutOffGuests {
-  private record Opened(Wire wire, Reply reply) {}
+final class StandInClient
+    implements Hypervisor, GuestMonitoring, ReplaceableCodecs, Recovery, ShutOffGuests {
+  private record Opened(DriverConnection wire, Reply reply) {}
 
   private final UnixDomainSocketAddress address;
   private final String host;
-  private final Wire commands;
+  private final DriverConnection commands;
   private final long attachment;
   private final boolean hasDisks;
   private final AtomicLong ids = new AtomicLong();
@@ -132,12 +133,13 @@ final class StandInClient implements Hypervisor, Monitoring, Codecs, Recovery, S
     return new StreamEnd.Source(openStream(Request.Verb.SEND, vm, attempt, 0));
   }
 
-  Wire openStream(Request.Verb verb, String vm, long attempt, long memoryBytes) throws IOException {
+  DriverConnection openStream(Request.Verb verb, String vm, long attempt, long memoryBytes)
+      throws IOException {
     return open(new Request(attachment, verb, host, vm, attempt, memoryBytes)).wire();
   }
 
   @Override
-  public Progress progress(String vm) throws IOException {
+  public PreCopyProgress progress(String vm) throws IOException {
     return call(Request.Verb.PROGRESS, vm, 0).progress();
   }
 
@@ -228,7 +230,7 @@ final class StandInClient implements Hypervisor, Monitoring, Codecs, Recovery, S
   }
 
   private Opened open(Request request) throws IOException {
-    Wire wire = new Wire(SocketChannel.open(address));
+    DriverConnection wire = new DriverConnection(SocketChannel.open(address));
     try {
       wire.send(request::write);
       return new Opened(wire, Reply.read(wire.in).orThrow());

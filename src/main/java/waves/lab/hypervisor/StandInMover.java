@@ -11,7 +11,7 @@ import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.HostParts;
 import waves.agent.hypervisor.Hypervisor;
-import waves.agent.hypervisor.Progress;
+import waves.agent.hypervisor.PreCopyProgress;
 import waves.agent.hypervisor.Recovery;
 import waves.site.Dedicated;
 
@@ -75,7 +75,7 @@ record StandInMover(StandInClient client) implements Hypervisor, Recovery, HostP
   }
 
   @Override
-  public Progress progress(String vm) throws IOException {
+  public PreCopyProgress progress(String vm) throws IOException {
     return client.progress(vm);
   }
 

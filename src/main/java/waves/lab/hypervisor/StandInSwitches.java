@@ -33,7 +33,7 @@ final class StandInSwitches {
 
   private final StandIn standIn;
   private final VirtualSwitches<byte[]> switches;
-  private final Map<Machine, InetSocketAddress> collectors = new LinkedHashMap<>();
+  private final Map<StandInHost, InetSocketAddress> collectors = new LinkedHashMap<>();
   private final SplittableRandom random = new SplittableRandom();
 
   StandInSwitches(World world, StandIn standIn) {
@@ -52,7 +52,7 @@ final class StandInSwitches {
         Thread.sleep(PERIOD);
         double spanS = standIn.workloads.nowS() - drawnToS;
         drawnToS += spanS;
-        for (Map.Entry<Machine, InetSocketAddress> host : collectors.entrySet()) {
+        for (Map.Entry<StandInHost, InetSocketAddress> host : collectors.entrySet()) {
           for (List<byte[]> headers : datagrams(host.getKey(), spanS, period)) {
             byte[] datagram = SflowWriter.datagram(period, headers);
             socket.send(new DatagramPacket(datagram, datagram.length, host.getValue()));
@@ -64,7 +64,7 @@ final class StandInSwitches {
     }
   }
 
-  private List<List<byte[]>> datagrams(Machine host, double spanS, int period) {
+  private List<List<byte[]>> datagrams(StandInHost host, double spanS, int period) {
     if (standIn.workloads.has(Defects.Kind.NO_FLOW_SAMPLES, host.name)) {
       return List.of();
     }

@@ -9,9 +9,9 @@ import java.nio.channels.WritableByteChannel;
 
 /** The agent's end of a migration stream. */
 abstract sealed class StreamEnd implements Channel {
-  final Wire wire;
+  final DriverConnection wire;
 
-  private StreamEnd(Wire wire) {
+  private StreamEnd(DriverConnection wire) {
     this.wire = wire;
   }
 
@@ -30,7 +30,7 @@ abstract sealed class StreamEnd implements Channel {
     private final ByteBuffer length = ByteBuffer.allocate(Integer.BYTES);
     private boolean ended;
 
-    Source(Wire wire) {
+    Source(DriverConnection wire) {
       super(wire);
     }
 
@@ -39,13 +39,17 @@ abstract sealed class StreamEnd implements Channel {
       int pulled = 0;
       while (!ended && pulled == 0 && into.hasRemaining()) {
         pulled = pull(into);
-        ended = pulled == Wire.END_OF_STREAM;
+        ended = pulled == DriverConnection.END_OF_STREAM;
       }
       return ended ? -1 : pulled;
     }
 
     private int pull(ByteBuffer into) throws IOException {
-      wire.writeAll(length.clear().putInt(Math.min(into.remaining(), Wire.MAX_PULL_BYTES)).flip());
+      wire.writeAll(
+          length
+              .clear()
+              .putInt(Math.min(into.remaining(), DriverConnection.MAX_PULL_BYTES))
+              .flip());
       int start = into.position();
       ByteBuffer[] answer = {length.clear(), into};
       while (length.hasRemaining() || into.position() - start < length.getInt(0)) {
@@ -58,7 +62,7 @@ abstract sealed class StreamEnd implements Channel {
   }
 
   static final class Destination extends StreamEnd implements WritableByteChannel {
-    Destination(Wire wire) {
+    Destination(DriverConnection wire) {
       super(wire);
     }
 

@@ -7,9 +7,9 @@ import waves.agent.stream.StreamThreads;
 import waves.site.Power;
 
 /** Serves one migration stream, in or out, on the thread that calls it. */
-record Streams(Machine machine, Wire wire, Traps traps) {
+record Streams(StandInHost machine, DriverConnection wire, Traps traps) {
   void serve(Request request) throws IOException, InterruptedException {
-    Copy copy = start(request);
+    GuestCopy copy = start(request);
     Thread.currentThread().setPriority(StreamThreads.PRIORITY);
     String why = "its stream was closed early";
     try {
@@ -31,10 +31,10 @@ record Streams(Machine machine, Wire wire, Traps traps) {
     }
   }
 
-  private Copy start(Request request) throws IOException {
+  private GuestCopy start(Request request) throws IOException {
     synchronized (machine) {
       machine.requireAttached(request.id());
-      Copy copy;
+      GuestCopy copy;
       if (request.verb().sends()) {
         copy = machine.copy(request.vm());
         copy.startSending(wire, request.verb() == Request.Verb.SEND_SHUT_OFF);
@@ -48,12 +48,12 @@ record Streams(Machine machine, Wire wire, Traps traps) {
   }
 
   @SuppressWarnings("WaitNotInLoop") // The loop goes through the driver, which pulls again.
-  private void send(Copy copy) throws IOException, InterruptedException {
-    var answer = ByteBuffer.allocate(Integer.BYTES + Wire.MAX_PULL_BYTES);
-    Brake.Grip grip = machine.brake.new Grip();
+  private void send(GuestCopy copy) throws IOException, InterruptedException {
+    var answer = ByteBuffer.allocate(Integer.BYTES + DriverConnection.MAX_PULL_BYTES);
+    StandInBrake.Grip grip = machine.brake.new Grip();
     boolean complete = false;
     while (!complete) {
-      int wanted = grip.slice(Math.clamp(wire.in.readInt(), 1, Wire.MAX_PULL_BYTES));
+      int wanted = grip.slice(Math.clamp(wire.in.readInt(), 1, DriverConnection.MAX_PULL_BYTES));
       answer.limit(Integer.BYTES + wanted).position(Integer.BYTES);
       synchronized (machine) {
         complete = copy.fill(wire, answer);
@@ -67,15 +67,16 @@ record Streams(Machine machine, Wire wire, Traps traps) {
       wire.writeAll(answer.putInt(0, answer.position() - Integer.BYTES).flip());
     }
     wire.in.readInt();
-    wire.send(out -> out.writeInt(Wire.END_OF_STREAM));
+    wire.send(out -> out.writeInt(DriverConnection.END_OF_STREAM));
   }
 
-  private void receive(Copy copy) throws IOException, InterruptedException {
+  private void receive(GuestCopy copy) throws IOException, InterruptedException {
     Power power =
         !copy.isShutOff()
             ? Power.ON
             : wire.in.readByte() == Power.SAVED.ordinal() ? Power.SAVED : Power.SHUT_OFF;
-    Incoming arrived = Incoming.read(machine.brake.new Grip().on(wire.in), copy.pagingAs(power));
+    ArrivedState arrived =
+        ArrivedState.read(machine.brake.new Grip().on(wire.in), copy.pagingAs(power));
     traps.pass(Traps.Step.RECEIVED, copy.vm, machine.name);
     synchronized (machine) {
       if (copy.uses(wire)) {

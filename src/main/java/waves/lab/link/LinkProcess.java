@@ -14,15 +14,15 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import waves.audit.evidence.EvidenceWriter;
 import waves.lab.relay.Cut;
-import waves.lab.relay.Meter;
 import waves.lab.relay.Relay;
+import waves.lab.relay.RelayMeter;
 import waves.site.Json;
 import waves.site.Link;
 import waves.world.World;
 import waves.world.WorldReader;
 
 /** The process of one stand-in link. Its arguments are the run's folder and a {@link LinkSetup}. */
-public final class LinkProcess implements Meter {
+public final class LinkProcess implements RelayMeter {
   public static final String COUNTERS_PATH = "/metrics";
   private static final long FOLLOW_MS = 10;
   private static final long RECORD_MS = 200;

@@ -30,8 +30,8 @@ final class StandInLink {
 
   private final Map<String, String> hostByAgent = new HashMap<>();
   private final double scale;
-  private final Wire forward;
-  private final Wire back;
+  private final LinkDirection forward;
+  private final LinkDirection back;
   private final List<Event> unwritten = new ArrayList<>();
   private final @Nullable CounterCache cache;
   private final @Nullable CounterCache backCache;
@@ -52,8 +52,8 @@ final class StandInLink {
         link.mtu() == 0
             ? 1
             : (double) (link.mtu() + Link.ETHERNET_BYTES) / (link.mtu() - HEADER_BYTES);
-    forward = new Wire(link.name(), false, scale * withHeaders);
-    back = new Wire(link.name(), true, scale * withHeaders);
+    forward = new LinkDirection(link.name(), false, scale * withHeaders);
+    back = new LinkDirection(link.name(), true, scale * withHeaders);
     load = loadAt(nowS);
     take(load);
     Double refreshS = world.counterRefreshS().get(link.name());
@@ -136,7 +136,7 @@ final class StandInLink {
         .formatted(metric, type, label, Math.round(value));
   }
 
-  private double totalBytes(Wire wire, double nowS) {
+  private double totalBytes(LinkDirection wire, double nowS) {
     return otherBytes(nowS) + wire.carriedBytes();
   }
 

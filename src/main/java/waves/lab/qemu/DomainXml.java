@@ -4,7 +4,11 @@ import com.google.common.xml.XmlEscapers;
 import java.nio.file.Path;
 
 /** The definitions of the lab's libvirt guests. Nothing in them is there for the agent. */
-record DomainXml(String vm, long memoryBytes, Path witness) {
+record DomainXml(String vm, long memoryBytes, Path witness, Accelerator accelerator) {
+  DomainXml(String vm, long memoryBytes, Path witness) {
+    this(vm, memoryBytes, witness, Accelerator.chosen());
+  }
+
   /** With the lab's firmware in place of a BIOS. */
   String bare(Path firmware) {
     return domain("<loader type='rom'>%s</loader>".formatted(escape(firmware)), "");
@@ -24,11 +28,11 @@ record DomainXml(String vm, long memoryBytes, Path witness) {
 
   private String domain(String boot, String devices) {
     return """
-    <domain type='qemu' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'>
+    <domain type='%s' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'>
       <name>%s</name>
       <memory unit='b'>%d</memory>
       <os><type arch='x86_64' machine='pc-i440fx-8.2'>hvm</type>%s</os>
-      <features><acpi/><tcg><tb-cache unit='MiB'>32</tb-cache></tcg></features>
+      <features><acpi/>%s</features>
       <on_reboot>destroy</on_reboot>
       <devices>
         <controller type='usb' model='none'/><memballoon model='none'/><serial type='null'/>%s
@@ -39,7 +43,14 @@ record DomainXml(String vm, long memoryBytes, Path witness) {
       </qemu:commandline>
     </domain>
     """
-        .formatted(escape(vm), memoryBytes, boot, devices, escape(witness));
+        .formatted(
+            accelerator.domainType,
+            escape(vm),
+            memoryBytes,
+            boot,
+            accelerator.domainFeatures,
+            devices,
+            escape(witness));
   }
 
   private static String escape(Object text) {

@@ -70,7 +70,7 @@ public record Emulation(double emptyShare, boolean libvirt, Set<String> linuxVms
     if (!linuxVms.isEmpty() && LinuxImage.findKernel().isEmpty()) {
       missing.add("--linux needs a kernel that it can read in /boot, with its modules");
     }
-    if (missing.isEmpty()) {
+    if (missing.isEmpty() && Accelerator.chosen() == Accelerator.EMULATION) {
       version()
           .objectionToEmulation()
           .ifPresent(objection -> missing.add(QEMU + " is " + objection));
@@ -110,9 +110,9 @@ public record Emulation(double emptyShare, boolean libvirt, Set<String> linuxVms
     }
     for (Vm vm : world.site().vms()) {
       long bytes = vm.memoryBytes();
-      if (bytes % Firmware.MIB != 0
-          || bytes < Firmware.LEAST_BYTES
-          || bytes > Firmware.MOST_BYTES) {
+      if (bytes % GuestAssembler.MIB != 0
+          || bytes < GuestAssembler.LEAST_BYTES
+          || bytes > GuestAssembler.MOST_BYTES) {
         problems.add(vm.name() + ": a QEMU guest's memory must be whole MiB, from 16 MiB to 2 GiB");
       }
       GuestLoad first = world.guest(vm.name()).at(0);
@@ -120,7 +120,7 @@ public record Emulation(double emptyShare, boolean libvirt, Set<String> linuxVms
           .anyMatch(change -> change.atS() > 0 && !change.value().equals(first))) {
         problems.add(vm.name() + ": a QEMU guest keeps one load, and lab/guests.csv changes it");
       }
-      if (first.dirtyBytesPerS() > Firmware.MOST_BYTES_PER_S) {
+      if (first.dirtyBytesPerS() > GuestAssembler.MOST_BYTES_PER_S) {
         problems.add(vm.name() + ": a QEMU guest writes 1000 MB/s at most");
       }
     }
@@ -132,7 +132,7 @@ public record Emulation(double emptyShare, boolean libvirt, Set<String> linuxVms
   /** Every guest, and a second copy of each. */
   public static long memoryMib(World world) {
     return world.site().vms().stream()
-        .mapToLong(vm -> 2 * (vm.memoryBytes() / Firmware.MIB + PROCESS_MIB))
+        .mapToLong(vm -> 2 * (vm.memoryBytes() / GuestAssembler.MIB + PROCESS_MIB))
         .sum();
   }
 

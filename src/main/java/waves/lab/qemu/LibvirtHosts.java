@@ -41,7 +41,7 @@ final class LibvirtHosts implements RealHosts {
   private final Map<String, CompletableFuture<Boolean>> met = new ConcurrentHashMap<>();
   private final AtomicInteger serials = new AtomicInteger();
   private final List<Closeable> taps = new ArrayList<>();
-  private final Witnesses witnesses;
+  private final QemuRecorders witnesses;
   private @Nullable LinuxImage linux;
 
   /**
@@ -69,7 +69,8 @@ final class LibvirtHosts implements RealHosts {
       Files.createSymbolicLink(agentSocket(home), LibvirtDaemon.socket(home));
     }
     witnesses =
-        new Witnesses(witnessSocket(), evidence, this::find, copy -> met(copy.vm).complete(true));
+        new QemuRecorders(
+            witnessSocket(), evidence, this::find, copy -> met(copy.vm).complete(true));
     for (LibvirtDaemon daemon : daemons.values()) {
       daemon.connect().close();
     }
@@ -90,7 +91,7 @@ final class LibvirtHosts implements RealHosts {
       Path home = daemon(host).home;
       Files.delete(agentSocket(home));
       taps.add(
-          Witnesses.serve(
+          QemuRecorders.serve(
               agentSocket(home),
               agent ->
                   new LibvirtTap(host, traps, witnesses).serve(agent, LibvirtDaemon.socket(home))));
@@ -113,14 +114,14 @@ final class LibvirtHosts implements RealHosts {
       Files.write(file, new byte[DISK_BYTES]);
       return boot(host, definition.linux(linux, LinuxImage.commandLine(emptyShare, load), file));
     }
-    Firmware.build(file, memoryBytes, emptyShare, load);
+    GuestAssembler.build(file, memoryBytes, emptyShare, load);
     return boot(host, definition.bare(file));
   }
 
   CompletableFuture<Boolean> boot(String host, String xml) throws IOException {
     try (Libvirt libvirt = daemon(host).connect()) {
       Domain domain = libvirt.define(xml);
-      Witness witness = witnesses.add(domain.name());
+      QemuRecorder witness = witnesses.add(domain.name());
       new Autostart(true, false).turn(libvirt, domain, true);
       libvirt.startPaused(domain);
       met(domain.name()).orTimeout(MEET_LIMIT_S, TimeUnit.SECONDS).join();

@@ -39,14 +39,14 @@ final class LibvirtTap {
 
   private final String host;
   private final Traps traps;
-  private final Witnesses witnesses;
+  private final QemuRecorders witnesses;
 
   /** The driver looks a guest up before anything else, and gives each its own connection. */
   private volatile String vm = "";
 
   private boolean arriving;
 
-  LibvirtTap(String host, Traps traps, Witnesses witnesses) {
+  LibvirtTap(String host, Traps traps, QemuRecorders witnesses) {
     this.witnesses = witnesses;
     this.host = host;
     this.traps = traps;
@@ -70,12 +70,12 @@ final class LibvirtTap {
     } else if (arriving && (call.is(Procedure.RESUME) || isUncancelled(call, Procedure.FINISH))) {
       traps.pass(Step.RESUME, vm, host);
     }
-    if (witnesses.comparer(vm).orElse(null) instanceof Witness witness) {
+    if (witnesses.comparer(vm).orElse(null) instanceof QemuRecorder witness) {
       compare(call, witness);
     }
   }
 
-  private void compare(Packet call, Witness witness) throws IOException {
+  private void compare(Packet call, QemuRecorder witness) throws IOException {
     if (call.is(Procedure.DESTROY) || isUncancelled(call, Procedure.CONFIRM)) {
       witness.beforeDrop(host);
     } else if (call.is(Procedure.PREPARE) || call.is(Procedure.PERFORM)) {

@@ -14,7 +14,7 @@ import waves.world.GuestLoad;
 
 /** A small Linux guest: this machine's own kernel, its disk driver, and {@code init.c}. */
 record LinuxImage(Path kernel, Path initramfs) {
-  static final long LEAST_BYTES = 128 * Firmware.MIB;
+  static final long LEAST_BYTES = 128 * GuestAssembler.MIB;
 
   private static final String KERNEL_PREFIX = "vmlinuz-";
   private static final int PAGE_BYTES = 4096;

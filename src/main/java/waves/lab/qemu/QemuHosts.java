@@ -32,7 +32,7 @@ final class QemuHosts implements RealHosts {
   private final Path root;
   private volatile @Nullable Traps traps;
   private final Map<Path, String> hostsByFolder = new ConcurrentHashMap<>();
-  private final Witnesses witnesses;
+  private final QemuRecorders witnesses;
 
   /**
    * Makes the hosts, with no guests yet.
@@ -47,10 +47,11 @@ final class QemuHosts implements RealHosts {
     }
     Programs.unpack(START, root.resolve(START));
     Files.writeString(root.resolve("options"), String.join(" ", Emulation.holdOptions()) + "\n");
-    Files.write(root.resolve("blank"), new byte[Firmware.IMAGE_BYTES]);
+    Files.writeString(root.resolve("accelerator"), Accelerator.chosen().option + "\n");
+    Files.write(root.resolve("blank"), new byte[GuestAssembler.IMAGE_BYTES]);
     Files.writeString(root.resolve("witness.pid"), ProcessHandle.current().pid() + "\n");
     Files.createSymbolicLink(root.resolve("qemu.log"), log.toAbsolutePath());
-    witnesses = new Witnesses(root.resolve("witness"), evidence, this::find, this::met);
+    witnesses = new QemuRecorders(root.resolve("witness"), evidence, this::find, this::met);
   }
 
   static URI uri(Path root, String host) {
@@ -74,8 +75,8 @@ final class QemuHosts implements RealHosts {
       String vm, String host, long memoryBytes, double emptyShare, GuestLoad load)
       throws IOException {
     Path image = root.resolve("firmware-" + witnesses.count());
-    Firmware.build(image, memoryBytes, emptyShare, load);
-    Witness witness = witnesses.add(vm);
+    GuestAssembler.build(image, memoryBytes, emptyShare, load);
+    QemuRecorder witness = witnesses.add(vm);
     List<String> command = new ArrayList<>();
     // The kernel shares cores by session, and on a real host each guest has its own.
     command.addAll(

@@ -33,11 +33,11 @@ final class Tap {
 
   private final Watched copy;
   private final Traps traps;
-  private final Witnesses witnesses;
+  private final QemuRecorders witnesses;
   private final Path monitor;
   private volatile boolean unrun;
 
-  private Tap(Watched copy, Path monitor, Traps traps, Witnesses witnesses) {
+  private Tap(Watched copy, Path monitor, Traps traps, QemuRecorders witnesses) {
     this.witnesses = witnesses;
     this.monitor = monitor;
     this.copy = copy;
@@ -46,13 +46,13 @@ final class Tap {
   }
 
   /** Listens where the agent expects the QEMU, for as long as that lives. */
-  static void open(Watched copy, Traps traps, Witnesses witnesses) throws IOException {
+  static void open(Watched copy, Traps traps, QemuRecorders witnesses) throws IOException {
     Path monitor = copy.socketOf(QemuFolder.chardev(QemuFolder.MONITOR));
     Path path =
         new QemuFolder(requireNonNull(monitor.getParent())).file(copy.vm, QemuFolder.MONITOR);
     Files.deleteIfExists(path);
     ServerSocketChannel server =
-        Witnesses.serve(path, new Tap(copy, monitor, traps, witnesses)::serve);
+        QemuRecorders.serve(path, new Tap(copy, monitor, traps, witnesses)::serve);
     copy.endedAtS.thenRun(() -> SecureSocket.closeQuietly(server));
   }
 
@@ -81,7 +81,7 @@ final class Tap {
 
   /** Returns whether it has changed the message. */
   private boolean compare(JsonNode message) throws IOException {
-    if (!(witnesses.comparer(copy.vm).orElse(null) instanceof Witness witness)) {
+    if (!(witnesses.comparer(copy.vm).orElse(null) instanceof QemuRecorder witness)) {
       return false;
     }
     String command = message.path("execute").asText();

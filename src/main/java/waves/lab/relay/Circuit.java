@@ -90,7 +90,7 @@ final class Circuit {
     return closed;
   }
 
-  void account(Meter meter) {
+  void account(RelayMeter meter) {
     if (!route.isOnward()) {
       meter.closed(caller, route.callee(), openedNanos, outward.passedBytes());
     }

@@ -11,11 +11,11 @@ final class Pipe {
 
   /** What all the pipes of a relay share. */
   static final class Pass {
-    final Meter meter;
+    final RelayMeter meter;
     final ByteBuffer scratch;
     long sinceNanos;
 
-    Pass(Meter meter, ByteBuffer scratch) {
+    Pass(RelayMeter meter, ByteBuffer scratch) {
       this.meter = meter;
       this.scratch = scratch;
     }

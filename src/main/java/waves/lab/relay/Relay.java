@@ -53,9 +53,9 @@ public final class Relay implements AutoCloseable {
   private List<Cut> cuts = List.of();
 
   /** Listens on every route before it returns. */
-  public Relay(Wiring wiring, Meter meter) throws IOException {
+  public Relay(Wiring wiring, RelayMeter meter) throws IOException {
     this.wiring = wiring;
-    timed = !Meter.OPEN.equals(meter);
+    timed = !RelayMeter.OPEN.equals(meter);
     pass = new Pipe.Pass(meter, ByteBuffer.allocateDirect(Pipe.MOST_HELD_BYTES));
     try {
       for (Route route : wiring.routes()) {

@@ -150,6 +150,11 @@ public interface ClusterView {
   /** A copy of disks for which a split group waits, or else a VM whose window closes. */
   record PressingSeed(String vm, boolean split, Host from, Host to, double bytesPerS) {}
 
+  /** Whether a move waits for its disks, and no copy of a disk is getting anywhere. */
+  default boolean hasStuckSeeds(double nowS) {
+    return false;
+  }
+
   /** Whether disks are being copied for moves that will follow. */
   default boolean isSeeding() {
     return false;

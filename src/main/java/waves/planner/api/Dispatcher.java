@@ -54,7 +54,7 @@ public interface Dispatcher {
    *     not then appear among the moves were refused
    */
   Directives steer(
-      Collection<? extends Move> moves, LinkRates usable, boolean mayAdmit, double nowS);
+      Collection<? extends AttemptView> moves, LinkRates usable, boolean mayAdmit, double nowS);
 
   /** Also told of what others ended: the operator, an agent's restart, a late switchover. */
   void ended(String vm, Ending ending, String reason, double nowS);

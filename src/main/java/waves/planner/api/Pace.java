@@ -10,8 +10,8 @@ package waves.planner.api;
  *     group stops once that is true of every member, and each one's lease covers its final copy
  *     within {@link waves.planner.model.PauseBudget#copyS} of the tightest limit.
  * @param expectsThrottle a throttle is foreseen, which QEMU must know before the copy begins
- * @param compress the source compresses what it sends, if {@link Move#mayCompress}. It may change
- *     until the guest is told to stop.
+ * @param compress the source compresses what it sends, if {@link AttemptView#mayCompress}. It may
+ *     change until the guest is told to stop.
  * @param readBytesPerS what its references are expected to make the destination read; 0 for none
  */
 public record Pace(

@@ -65,7 +65,7 @@ import waves.site.Vm;
  * @param groups VMs that are declared together or talk mostly to each other, the largest first
  */
 public record Assessment(
-    Answer answer,
+    FitAnswer answer,
     List<Unknown> unknowns,
     boolean fits,
     boolean atRisk,

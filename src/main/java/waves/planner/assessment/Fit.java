@@ -64,7 +64,7 @@ public record Fit(boolean fits, List<String> binds, List<String> remedies, List<
         hosts ->
             of(backlog.withoutDestinations(hosts), measured, links, pastMoves, ClusterGaps.NONE)
                     .answer()
-                == Answer.FITS);
+                == FitAnswer.FITS);
   }
 
   /** The deadline is the evacuation's, so other requests cannot keep it from fitting. */
@@ -102,11 +102,11 @@ public record Fit(boolean fits, List<String> binds, List<String> remedies, List<
         : List.of();
   }
 
-  public Answer answer() {
+  public FitAnswer answer() {
     if (!unknowns.isEmpty()) {
-      return Answer.NOT_KNOWN;
+      return FitAnswer.NOT_KNOWN;
     }
-    return fits ? Answer.FITS : Answer.DOES_NOT_FIT;
+    return fits ? FitAnswer.FITS : FitAnswer.DOES_NOT_FIT;
   }
 
   /** Adds unknowns that could keep the hall from fitting. They are moot if it does not fit. */

@@ -11,7 +11,7 @@ import waves.planner.links.LinkShares;
  *
  * <p>Its answers depend only on the calls since the last {@link #clear}, and on the limits. It
  * knows nothing of time, or of what a resource is, so a new kind is one more entry in {@link
- * Needs}.
+ * ResourceCosts}.
  */
 public final class Allocator {
   /** A move goes raw only to be this many times as fast, and on this share of its top rate. */
@@ -32,7 +32,7 @@ public final class Allocator {
   }
 
   /** Sets what a resource offers for the time being, where that is less than its capacity. */
-  public void limit(Resource resource, double perS) {
+  public void limit(SharedResource resource, double perS) {
     int known = limits.length;
     if (resource.index() >= known) {
       limits = Arrays.copyOf(limits, 2 * resource.index() + 1);
@@ -47,22 +47,22 @@ public final class Allocator {
   }
 
   /** All that the resource offers. */
-  public double offered(Resource resource) {
+  public double offered(SharedResource resource) {
     int index = resource.index();
     return index < limits.length ? Math.min(limits[index], resource.perS()) : resource.perS();
   }
 
-  public double used(Resource resource) {
+  public double used(SharedResource resource) {
     return used.of(resource);
   }
 
   /** What the resource has left. */
-  public double free(Resource resource) {
+  public double free(SharedResource resource) {
     return Math.max(0, offered(resource) - used.of(resource));
   }
 
   /** The rate that a move which has none could be given. */
-  public double free(Needs needs) {
+  public double free(ResourceCosts needs) {
     double free = needs.streamPerS();
     for (int i = 0; i < needs.size() && free > 0; i++) {
       free = Math.min(free, free(needs.resource(i)) / needs.cost(i));
@@ -71,7 +71,7 @@ public final class Allocator {
   }
 
   /** The resource that has least left for the move. It must need at least one. */
-  public Resource tightest(Needs needs) {
+  public SharedResource tightest(ResourceCosts needs) {
     int least = 0;
     for (int i = 1; i < needs.size(); i++) {
       double free = free(needs.resource(i)) / needs.cost(i);
@@ -86,7 +86,7 @@ public final class Allocator {
    * @param heldPerS what it has been granted already
    * @return its new rate, which is never lower
    */
-  public double grant(Needs needs, double heldPerS, double wantedPerS) {
+  public double grant(ResourceCosts needs, double heldPerS, double wantedPerS) {
     double more = Math.min(Math.min(wantedPerS, needs.streamPerS()) - heldPerS, free(needs));
     if (more <= 0) {
       return heldPerS;
@@ -101,7 +101,7 @@ public final class Allocator {
    *
    * @return its new rate, or 0 if it keeps what it holds
    */
-  public double trade(Needs compressed, double heldPerS, Needs plainer) {
+  public double trade(ResourceCosts compressed, double heldPerS, ResourceCosts plainer) {
     double leastPerS =
         Math.max(
             QUICKER * heldPerS / compressed.packed(),
@@ -115,19 +115,19 @@ public final class Allocator {
   }
 
   /** The same, for sending it raw. */
-  public double rawInstead(Needs compressed, double heldPerS) {
+  public double rawInstead(ResourceCosts compressed, double heldPerS) {
     return trade(compressed, heldPerS, compressed.raw());
   }
 
   /** Counts a rate that is in use whether or not there is room for it. */
-  public void charge(Needs needs, double perS) {
+  public void charge(ResourceCosts needs, double perS) {
     used.add(needs, perS);
     if (needs.isOnLinks()) {
       links.add(needs.halls(), perS);
     }
   }
 
-  public void release(Needs needs, double perS) {
+  public void release(ResourceCosts needs, double perS) {
     charge(needs, -perS);
   }
 

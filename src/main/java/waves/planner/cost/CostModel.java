@@ -2,13 +2,13 @@ package waves.planner.cost;
 
 import java.util.List;
 import waves.planner.cost.JointConvergence.Member;
-import waves.planner.model.Copy;
 import waves.planner.model.Encoding;
 import waves.planner.model.MemoryBytes;
 import waves.planner.model.MemoryRate;
 import waves.planner.model.PauseBudget;
 import waves.planner.model.PreCopy;
 import waves.planner.model.Price;
+import waves.planner.model.RemainingPreCopy;
 import waves.planner.model.WireRate;
 import waves.planner.model.Writes;
 import waves.site.Limits;
@@ -45,7 +45,7 @@ public record CostModel(Limits limits, Encoding encoding, double sweepS, double 
   }
 
   /** For one move, which may be compressed. */
-  public CostModel on(Needs ports) {
+  public CostModel on(ResourceCosts ports) {
     return ports.isCompressed()
         ? new CostModel(
             limits, new Encoding(encoding.memoryPerWireByte() / ports.packed()), sweepS, roundTripS)
@@ -53,7 +53,7 @@ public record CostModel(Limits limits, Encoding encoding, double sweepS, double 
   }
 
   /** The fastest that a move can copy, with its ports and that room to itself. */
-  MemoryRate top(Needs ports, WireRate room) {
+  MemoryRate top(ResourceCosts ports, WireRate room) {
     return on(ports).encoding.memory(ports.top(room));
   }
 
@@ -61,7 +61,7 @@ public record CostModel(Limits limits, Encoding encoding, double sweepS, double 
    * The same ports compressed or raw, whichever gains on the guest's writes for fewer bytes in a
    * round of this size. A slower round leaves more to send again.
    */
-  Needs cheaper(Needs ports, Writes writes, MemoryBytes round, WireRate room) {
+  ResourceCosts cheaper(ResourceCosts ports, Writes writes, MemoryBytes round, WireRate room) {
     if (!ports.isCompressed() || room.bytesPerS() <= 0) {
       return ports;
     }
@@ -77,21 +77,23 @@ public record CostModel(Limits limits, Encoding encoding, double sweepS, double 
    * @param first its ports for round one
    * @param later those for catching up, which may be raw where the first are not
    */
-  public Price price(Copy copy, Needs first, Needs later, WireRate room) {
+  public Price price(
+      RemainingPreCopy copy, ResourceCosts first, ResourceCosts later, WireRate room) {
     if (!copy.firstRound() || (!first.refers() && first.isCompressed() == later.isCompressed())) {
       return on(later).price(copy, later.top(room));
     }
     double firstS = copy.unsent().bytes() / top(first, room).bytesPerS();
-    Copy rest = copy.catchingUp(Timetable.behind(copy, firstS));
+    RemainingPreCopy rest = copy.catchingUp(Timetable.behind(copy, firstS));
     return on(later)
         .price(rest, later.top(room))
         .after(copy.unsent(), on(first).encoding.wire(copy.unsent()), firstS);
   }
 
   /** The ports for round one of a move that is to catch up on the later ones. */
-  public Needs first(Copy copy, Needs ports, Needs later, WireRate room) {
+  public ResourceCosts first(
+      RemainingPreCopy copy, ResourceCosts ports, ResourceCosts later, WireRate room) {
     var memory = new MemoryBytes((double) copy.vm().memoryBytes());
-    Needs pages =
+    ResourceCosts pages =
         later.isCompressed() ? later : cheaper(ports.pages(), copy.writes(), memory, room);
     return ports.refers() && gains(copy.vm(), copy.writes(), ports, pages, room) ? ports : pages;
   }
@@ -100,7 +102,8 @@ public record CostModel(Limits limits, Encoding encoding, double sweepS, double 
    * Whether references beat sending the pages. Hashing and reading can slow round one, which then
    * leaves more to send again, and might miss a window.
    */
-  public boolean gains(Vm vm, Writes writes, Needs referring, Needs pages, WireRate room) {
+  public boolean gains(
+      Vm vm, Writes writes, ResourceCosts referring, ResourceCosts pages, WireRate room) {
     double bytes = (double) vm.memoryBytes();
     double withS = bytes / top(referring, room).bytesPerS();
     double withoutS = bytes / top(pages, room).bytesPerS();
@@ -123,8 +126,8 @@ public record CostModel(Limits limits, Encoding encoding, double sweepS, double 
   }
 
   /** What the rest of a move costs if it is given this rate whenever it sends. */
-  public Price price(Copy copy, WireRate rate) {
-    Copy.Terms terms = copy.terms();
+  public Price price(RemainingPreCopy copy, WireRate rate) {
+    RemainingPreCopy.Terms terms = copy.terms();
     Writes own = copy.writes();
     double windowS = terms.windowS();
     double bytesPerS = encoding.memory(rate).bytesPerS();

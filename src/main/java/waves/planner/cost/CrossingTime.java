@@ -1,9 +1,9 @@
 package waves.planner.cost;
 
 import waves.planner.cost.JointConvergence.Member;
-import waves.planner.model.Copy;
 import waves.planner.model.MemoryBytes;
 import waves.planner.model.Price;
+import waves.planner.model.RemainingPreCopy;
 import waves.planner.model.WireRate;
 
 /**
@@ -29,16 +29,16 @@ public final class CrossingTime {
 
   /** Adds a VM that has this much unsent. One that cannot converge makes the time infinite. */
   public void add(Member member, double unsentBytes) {
-    Copy copy =
-        Copy.of(member.vm(), member.writes())
+    RemainingPreCopy copy =
+        RemainingPreCopy.of(member.vm(), member.writes())
             .inFirstRound(new MemoryBytes(unsentBytes), MemoryBytes.NONE);
-    Needs ports = resources.of(member, costs.limits());
+    ResourceCosts ports = resources.of(member, costs.limits());
     if (!add(copy, ports.raw()) && !add(copy, ports)) {
       longestS = Double.POSITIVE_INFINITY;
     }
   }
 
-  private boolean add(Copy copy, Needs ports) {
+  private boolean add(RemainingPreCopy copy, ResourceCosts ports) {
     Price price = costs.price(copy, ports, ports, room);
     if (price.converges()) {
       bytes += price.wire().bytes();

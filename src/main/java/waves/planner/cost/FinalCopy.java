@@ -36,7 +36,7 @@ public record FinalCopy(double windowS, Length length) {
    *
    * @param ports without the links
    */
-  public record Writer(Writes writes, Needs ports) {}
+  public record Writer(Writes writes, ResourceCosts ports) {}
 
   /** The shortest for which every stream, every resource and the links can hold the members. */
   public static FinalCopy of(List<Writer> members, double windowS, CostModel costs, WireRate room) {

@@ -114,8 +114,8 @@ public record Impediments(
   }
 
   /** The job's VMs, each with its own reason or its mate's, if any of them cannot move. */
-  public List<Blocked> blocking(Job job) {
-    for (Job.PlannedMove stuck : job.moves) {
+  public List<Blocked> blocking(PlanningJob job) {
+    for (PlanningJob.PlannedMove stuck : job.moves) {
       Obstacle cause = against(stuck.vm);
       if (cause != null) {
         var mates =

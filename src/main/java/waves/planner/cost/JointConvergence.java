@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import waves.planner.cost.Resource.Kind;
+import waves.planner.cost.SharedResource.Kind;
 import waves.planner.model.Compression;
 import waves.planner.model.MemoryBytes;
 import waves.planner.model.MemoryRate;
@@ -67,7 +67,7 @@ public final class JointConvergence {
       double windowS,
       @Nullable Shortfall shortfall) {
     /** The member's ports for catching up. */
-    public Needs later(int member, Needs ports) {
+    public ResourceCosts later(int member, ResourceCosts ports) {
       return compressed.get(member) ? ports.pages() : ports.raw();
     }
 
@@ -93,14 +93,14 @@ public final class JointConvergence {
   private static final int BISECTIONS = 30;
 
   private final List<Member> members;
-  private final List<Needs> ports;
+  private final List<ResourceCosts> ports;
   private final CostModel costs;
   private final double windowS;
   private final double[] throttles;
   private @Nullable Shortfall shortfall;
 
   private JointConvergence(
-      List<Member> members, List<Needs> ports, CostModel costs, double windowS) {
+      List<Member> members, List<ResourceCosts> ports, CostModel costs, double windowS) {
     this.members = members;
     this.ports = ports;
     this.costs = costs;
@@ -111,7 +111,7 @@ public final class JointConvergence {
   /** Judges a group against its streams, hosts and racks, and the room of all links together. */
   static Verdict judge(List<Member> members, CostModel costs, WireRate room) {
     var resources = new Resources();
-    List<Needs> ports = new ArrayList<>(members.size());
+    List<ResourceCosts> ports = new ArrayList<>(members.size());
     double downtimeS = Double.POSITIVE_INFINITY;
     for (Member member : members) {
       ports.add(resources.of(member, costs.limits()));
@@ -119,7 +119,7 @@ public final class JointConvergence {
     }
     double windowS = costs.windowS(downtimeS);
     var compressed = new JointConvergence(members, ports, costs, windowS);
-    if (ports.stream().noneMatch(Needs::isCompressed)) {
+    if (ports.stream().noneMatch(ResourceCosts::isCompressed)) {
       return compressed.judge(room);
     }
     Verdict best =
@@ -127,7 +127,8 @@ public final class JointConvergence {
     if (best.hardship() == 0) {
       return best;
     }
-    var raw = new JointConvergence(members, Lists.transform(ports, Needs::raw), costs, windowS);
+    var raw =
+        new JointConvergence(members, Lists.transform(ports, ResourceCosts::raw), costs, windowS);
     return Collections.min(
         List.of(best, compressed.judge(room), raw.judge(room)),
         Comparator.comparingDouble(Verdict::hardship));
@@ -136,14 +137,14 @@ public final class JointConvergence {
   /**
    * Each member's cheaper ports. Where members share cores, the calmest have first call on them.
    */
-  private List<Needs> cheapest(WireRate room) {
-    Needs[] chosen = new Needs[members.size()];
+  private List<ResourceCosts> cheapest(WireRate room) {
+    ResourceCosts[] chosen = new ResourceCosts[members.size()];
     var held = new Load();
     IntStream.range(0, members.size())
         .boxed()
         .sorted(Comparator.comparingDouble(i -> members.get(i).writes().bytesPerS()))
         .forEach(i -> {
-          Needs own = ports.get(i);
+          ResourceCosts own = ports.get(i);
           Writes writes = members.get(i).writes();
           var round = new MemoryBytes(windowS * costs.top(own, room).bytesPerS());
           chosen[i] = costs.cheaper(own, writes, round, room);
@@ -163,7 +164,7 @@ public final class JointConvergence {
     }
     return new Verdict(
         Arrays.stream(throttles).boxed().toList(),
-        ports.stream().map(Needs::isCompressed).toList(),
+        ports.stream().map(ResourceCosts::isCompressed).toList(),
         windowS,
         shortfall);
   }
@@ -180,10 +181,10 @@ public final class JointConvergence {
   }
 
   private void fitAll(WireRate room) {
-    Map<Resource, List<User>> users = new LinkedHashMap<>();
+    Map<SharedResource, List<User>> users = new LinkedHashMap<>();
     List<User> all = new ArrayList<>();
     for (int i = 0; i < members.size(); i++) {
-      Needs own = ports.get(i);
+      ResourceCosts own = ports.get(i);
       all.add(new User(i, 1));
       fit("the stream of " + members.get(i).vm().name(), own.streamPerS(), List.of(all.getLast()));
       for (int at = 0; at < own.size(); at++) {

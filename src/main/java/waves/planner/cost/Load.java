@@ -15,7 +15,7 @@ public final class Load {
   private double @Nullable [] table;
 
   /** Adds a move's amount, which may be negative, to each resource at that resource's cost. */
-  public void add(Needs needs, double amount) {
+  public void add(ResourceCosts needs, double amount) {
     for (int i = 0; i < needs.size(); i++) {
       add(needs.resource(i).index(), amount * needs.cost(i));
     }
@@ -34,18 +34,18 @@ public final class Load {
     }
   }
 
-  public double of(Resource resource) {
+  public double of(SharedResource resource) {
     int index = resource.index();
     return table == null ? sums.get(index) : index < table.length ? table[index] : 0;
   }
 
   /** How long the resource needs for its work, at its full capacity. */
-  public double seconds(Resource resource) {
+  public double seconds(SharedResource resource) {
     return of(resource) / resource.perS();
   }
 
   /** How long the busiest of a move's resources of that kind needs. */
-  public double longestS(Needs needs, Resource.Kind kind) {
+  public double longestS(ResourceCosts needs, SharedResource.Kind kind) {
     double longestS = 0;
     for (int i = 0; i < needs.size(); i++) {
       if (needs.resource(i).kind() == kind) {
@@ -56,7 +56,7 @@ public final class Load {
   }
 
   /** How long the busiest of all a move's resources needs. */
-  public double longestS(Needs needs) {
+  public double longestS(ResourceCosts needs) {
     double longestS = 0;
     for (int i = 0; i < needs.size(); i++) {
       longestS = Math.max(longestS, seconds(needs.resource(i)));

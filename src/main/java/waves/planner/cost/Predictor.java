@@ -4,11 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import waves.planner.cost.Job.PlannedMove;
 import waves.planner.cost.JointConvergence.Member;
+import waves.planner.cost.PlanningJob.PlannedMove;
 import waves.planner.links.Traffic;
 import waves.planner.model.Compression;
-import waves.planner.model.Copy;
 import waves.planner.model.EarlyThrottle;
 import waves.planner.model.Encoding;
 import waves.planner.model.MemoryBytes;
@@ -17,6 +16,7 @@ import waves.planner.model.PauseBudget;
 import waves.planner.model.PreCopy;
 import waves.planner.model.Price;
 import waves.planner.model.Rates;
+import waves.planner.model.RemainingPreCopy;
 import waves.planner.model.WireBytes;
 import waves.planner.model.WireRate;
 import waves.planner.model.Writes;
@@ -75,17 +75,17 @@ public final class Predictor {
     this.hallBytes = hallBytes;
   }
 
-  private void takeUp(Job job) {
+  private void takeUp(PlanningJob job) {
     costs = sideBySide.apart(backlog.roundTripS(job.pair()));
     room = new WireRate(links.workingBytesPerS(job.pair()));
   }
 
   /** The job must have been routed. */
-  public void predict(Job job) {
+  public void predict(PlanningJob job) {
     takeUp(job);
 
     List<Member> expected = new ArrayList<>(job.moves.size());
-    List<Copy> copies = new ArrayList<>(job.moves.size());
+    List<RemainingPreCopy> copies = new ArrayList<>(job.moves.size());
     for (PlannedMove move : job.moves) {
       Writes writes =
           withDisks(move.vm, rates.expected(move.vm, move.ports.raw().top(room).bytesPerS()));
@@ -93,7 +93,7 @@ public final class Predictor {
 
       expected.add(new Member(move.vm, writes, compression, move.from, move.to));
       var filled = new MemoryBytes(rates.filledBytes(move.vm));
-      copies.add(Copy.of(move.vm, writes).inFirstRound(filled, MemoryBytes.NONE));
+      copies.add(RemainingPreCopy.of(move.vm, writes).inFirstRound(filled, MemoryBytes.NONE));
     }
     judge(job);
 
@@ -122,18 +122,21 @@ public final class Predictor {
   }
 
   /** As in the night, a guest is throttled if that is the only way to keep its window. */
-  private void throttleForWindow(Job job, Member member, Copy copy) {
+  private void throttleForWindow(PlanningJob job, Member member, RemainingPreCopy copy) {
     PlannedMove move = job.moves.getFirst();
     double leftS = job.window.closesInS(backlog.beginsEpochMs());
     if (move.timeS() > leftS && move.vm.maxThrottle() > 0 && !job.inFlight) {
       double throttle = CostModel.throttleForWindow(move.vm);
-      priceAlone(move, member, copy.on(new Copy.Terms(1, copy.terms().windowS(), throttle, false)));
+      priceAlone(
+          move,
+          member,
+          copy.on(new RemainingPreCopy.Terms(1, copy.terms().windowS(), throttle, false)));
       job.throttled |= move.timeS() <= leftS;
     }
   }
 
   /** A switchover that is given up costs its whole copy. */
-  private void addRetries(Job job) {
+  private void addRetries(PlanningJob job) {
     boolean together = !job.staged && job.moves.size() > 1;
     double tightestS =
         job.moves.stream().mapToDouble(move -> move.vm.maxDowntimeS()).min().orElseThrow();
@@ -155,7 +158,7 @@ public final class Predictor {
   }
 
   /** How the job could cross by what is known of its writes, while there is this much chatter. */
-  public Feasibility under(Job job, double chatterBytesPerS) {
+  public Feasibility under(PlanningJob job, double chatterBytesPerS) {
     takeUp(job);
     List<Member> known = known(job);
     if (ofDisks(known) instanceof Obstacle obstacle) {
@@ -191,7 +194,7 @@ public final class Predictor {
     double needed = 0;
     boolean overloaded = false;
     for (Member member : members) {
-      Needs ports = resources.between(member.from(), member.to(), costs.limits());
+      ResourceCosts ports = resources.between(member.from(), member.to(), costs.limits());
       load.add(ports, diskWireBytesPerS(member.vm()));
       needed += diskWireBytesPerS(member.vm());
       overloaded |= load.longestS(ports) > 1;
@@ -236,7 +239,7 @@ public final class Predictor {
   }
 
   /** Whether some member could not converge on the host that it has now, even by itself. */
-  public boolean isTooSlowForOne(Job job) {
+  public boolean isTooSlowForOne(PlanningJob job) {
     takeUp(job);
     return known(job).stream()
         .anyMatch(member ->
@@ -244,19 +247,19 @@ public final class Predictor {
   }
 
   /** How long its moves would take then. */
-  public double timeUnderS(Job job, double chatterBytesPerS) {
+  public double timeUnderS(PlanningJob job, double chatterBytesPerS) {
     takeUp(job);
     var crossing = new CrossingTime(costs, roomUnder(job, chatterBytesPerS));
     known(job).forEach(member -> crossing.add(member, rates.filledBytes(member.vm())));
     return crossing.timeS();
   }
 
-  private WireRate roomUnder(Job job, double chatterBytesPerS) {
+  private WireRate roomUnder(PlanningJob job, double chatterBytesPerS) {
     return new WireRate(
         Math.max(1, room.bytesPerS() - links.takenBy(job.pair(), chatterBytesPerS)));
   }
 
-  private List<Member> known(Job job) {
+  private List<Member> known(PlanningJob job) {
     return job.moves.stream()
         .map(move ->
             new Member(move.vm, known(move.vm), backlog.compression(move.vm), move.from, move.to))
@@ -282,7 +285,7 @@ public final class Predictor {
         : 0;
   }
 
-  private void judge(Job job) {
+  private void judge(PlanningJob job) {
     Feasibility feasibility = under(job, 0);
     job.late = false;
     job.roundTripS = costs.roundTripS();
@@ -304,7 +307,7 @@ public final class Predictor {
   }
 
   /** Settles whether round one is compressed, and what follows from that. */
-  private void encode(PlannedMove move, Copy copy, Needs later) {
+  private void encode(PlannedMove move, RemainingPreCopy copy, ResourceCosts later) {
     move.ports = costs.first(copy, move.ports, later, room);
     move.topBytesPerS = move.ports.top(room).bytesPerS();
     move.writesBytesPerS = later.packed() * copy.writes().bytesPerS();
@@ -317,7 +320,8 @@ public final class Predictor {
   }
 
   /** Sets a move's bytes, from what it resends on the wire. */
-  private void total(PlannedMove move, Copy copy, Needs later, double resentBytes) {
+  private void total(
+      PlannedMove move, RemainingPreCopy copy, ResourceCosts later, double resentBytes) {
     move.bytes = wire(copy.unsent(), move.ports) + resentBytes;
     move.memoryBytes =
         copy.unsent().bytes()
@@ -328,8 +332,8 @@ public final class Predictor {
     }
   }
 
-  private void priceAlone(PlannedMove move, Member member, Copy copy) {
-    Needs later =
+  private void priceAlone(PlannedMove move, Member member, RemainingPreCopy copy) {
+    ResourceCosts later =
         move.ports.isCompressed()
             ? costs.judge(List.of(member), room).later(0, move.ports)
             : move.ports;
@@ -349,18 +353,19 @@ public final class Predictor {
   }
 
   /** Each member's share of what the group resends is its share of what they dirty. */
-  private void priceTogether(List<PlannedMove> moves, List<Member> group, List<Copy> alone) {
+  private void priceTogether(
+      List<PlannedMove> moves, List<Member> group, List<RemainingPreCopy> alone) {
     JointConvergence.Verdict verdict = costs.judge(group, room);
-    List<Needs> later = new ArrayList<>(moves.size());
+    List<ResourceCosts> later = new ArrayList<>(moves.size());
     for (int i = 0; i < moves.size(); i++) {
       later.add(verdict.later(i, moves.get(i).ports));
       encode(moves.get(i), alone.get(i), later.get(i));
     }
-    List<Copy> copies = onJointTerms(moves, alone, verdict);
+    List<RemainingPreCopy> copies = onJointTerms(moves, alone, verdict);
     List<Timetable.Member> members = new ArrayList<>(moves.size());
     List<FinalCopy.Writer> held = new ArrayList<>(moves.size());
     for (int i = 0; i < moves.size(); i++) {
-      Copy copy = copies.get(i);
+      RemainingPreCopy copy = copies.get(i);
       members.add(new Timetable.Member(copy, moves.get(i).ports, later.get(i)));
       held.add(
           new FinalCopy.Writer(copy.writes().throttled(copy.terms().throttle()), later.get(i)));
@@ -387,8 +392,8 @@ public final class Predictor {
     }
   }
 
-  private List<Copy> onJointTerms(
-      List<PlannedMove> moves, List<Copy> alone, JointConvergence.Verdict verdict) {
+  private List<RemainingPreCopy> onJointTerms(
+      List<PlannedMove> moves, List<RemainingPreCopy> alone, JointConvergence.Verdict verdict) {
     var load = new Load();
     double bytes = 0;
     double portsS = 0;
@@ -408,10 +413,14 @@ public final class Predictor {
       savedBytes += EarlyThrottle.saving(own, own.throttled(throttles[i]), 0, timeS);
     }
     boolean early = EarlyThrottle.pays(savedBytes, timeS, hallBytes);
-    List<Copy> copies = new ArrayList<>(moves.size());
+    List<RemainingPreCopy> copies = new ArrayList<>(moves.size());
     for (int i = 0; i < moves.size(); i++) {
       copies.add(
-          alone.get(i).on(new Copy.Terms(moves.size(), verdict.windowS(), throttles[i], early)));
+          alone
+              .get(i)
+              .on(
+                  new RemainingPreCopy.Terms(
+                      moves.size(), verdict.windowS(), throttles[i], early)));
     }
     return copies;
   }
@@ -427,7 +436,7 @@ public final class Predictor {
     return PauseBudget.finalCopyS(PauseBudget.likelyLeftS(markS, hold / rate.bytesPerS()));
   }
 
-  private double wire(MemoryBytes amount, Needs ports) {
+  private double wire(MemoryBytes amount, ResourceCosts ports) {
     return costs.on(ports).encoding().wire(amount).bytes();
   }
 }

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.DoubleFunction;
 import org.jspecify.annotations.Nullable;
-import waves.planner.cost.Resource.Kind;
+import waves.planner.cost.SharedResource.Kind;
 import waves.planner.model.Compression;
 import waves.planner.work.Storage;
 import waves.site.HallPair;
@@ -23,8 +23,8 @@ import waves.site.Vm;
 public final class Resources {
   static final double NANOS_A_SECOND = 1e9;
 
-  private final List<Resource> all = new ArrayList<>();
-  private final Map<Kind, Map<String, Resource>> byName = new EnumMap<>(Kind.class);
+  private final List<SharedResource> all = new ArrayList<>();
+  private final Map<Kind, Map<String, SharedResource>> byName = new EnumMap<>(Kind.class);
 
   /**
    * What a move needs besides the links: its hosts' ports and their racks' uplinks, a byte of each
@@ -32,9 +32,10 @@ public final class Resources {
    *
    * @param to null while the move has no destination
    */
-  public Needs between(Host from, @Nullable Host to, Limits limits) {
-    Needs needs =
-        Needs.stream(limits.streamBytesPerS(), to == null ? Needs.NOWHERE : HallPair.of(from, to));
+  public ResourceCosts between(Host from, @Nullable Host to, Limits limits) {
+    ResourceCosts needs =
+        ResourceCosts.stream(
+            limits.streamBytesPerS(), to == null ? ResourceCosts.NOWHERE : HallPair.of(from, to));
     for (Host host : to == null ? List.of(from) : List.of(from, to)) {
       needs = needs.and(named(Kind.HOST, host.name(), host.migrationBytesPerS()), 1);
       if (to == null || !to.hall().equals(from.hall()) || !to.rack().equals(from.rack())) {
@@ -45,8 +46,9 @@ public final class Resources {
   }
 
   /** The same and both hosts' cores, where the site and those hosts let the move be compressed. */
-  public Needs between(Host from, @Nullable Host to, Limits limits, Compression compression) {
-    Needs raw = between(from, to, limits);
+  public ResourceCosts between(
+      Host from, @Nullable Host to, Limits limits, Compression compression) {
+    ResourceCosts raw = between(from, to, limits);
     return mayCompress(from, to, limits) && compression.shrinks()
         ? raw.compressed(compression, cores(from), to == null ? null : cores(to))
         : raw;
@@ -58,22 +60,22 @@ public final class Resources {
    * @param waitsForStore whether a shared store counts among its resources. A move that is only
    *     planned waits for no store, since it can send pages instead
    */
-  public Needs between(
+  public ResourceCosts between(
       Host from,
       Host to,
       Limits limits,
       Compression compression,
       List<Storage> storage,
       boolean waitsForStore) {
-    Needs pages = between(from, to, limits, compression);
+    ResourceCosts pages = between(from, to, limits, compression);
     if (compression.onDisk() == null || storage.isEmpty() || !mayCompress(from, to, limits)) {
       return pages;
     }
     return referring(pages, from, to, compression, storage, waitsForStore, 1);
   }
 
-  private Needs referring(
-      Needs pages,
+  private ResourceCosts referring(
+      ResourceCosts pages,
       Host from,
       Host to,
       Compression compression,
@@ -85,7 +87,7 @@ public final class Resources {
     double coreBytesPerS = onDisk.coreBytesPerS(compression.coreBytesPerS());
     double unpackedPerS =
         onDisk.coreBytesPerS(Compression.UNPACK_SPEEDUP * compression.coreBytesPerS());
-    Needs all =
+    ResourceCosts all =
         pages
             .raw()
             .and(cores(from), NANOS_A_SECOND / (sent * coreBytesPerS))
@@ -98,14 +100,16 @@ public final class Resources {
         all = all.and(named(kind, each.name(), each.bytesPerS()), onDisk.share() / sent);
       }
     }
-    DoubleFunction<Needs> inPart =
+    DoubleFunction<ResourceCosts> inPart =
         other -> referring(pages, from, to, compression, storage, waitsForStore, other);
     return all.referring(
-        new Compression(sent, coreBytesPerS), memoryPerS, new Needs.Referral(pages, inPart));
+        new Compression(sent, coreBytesPerS),
+        memoryPerS,
+        new ResourceCosts.Referral(pages, inPart));
   }
 
   /** What round one of a VM of the backlog needs. */
-  public Needs planned(Vm vm, Host from, @Nullable Host to, Backlog backlog) {
+  public ResourceCosts planned(Vm vm, Host from, @Nullable Host to, Backlog backlog) {
     Site site = backlog.site();
     Compression compression = backlog.compression(vm);
     return to == null || compression.gainPerRead() == 0
@@ -119,7 +123,7 @@ public final class Resources {
             false);
   }
 
-  public Needs of(JointConvergence.Member member, Limits limits) {
+  public ResourceCosts of(JointConvergence.Member member, Limits limits) {
     return between(member.from(), member.to(), limits, member.compression());
   }
 
@@ -129,23 +133,23 @@ public final class Resources {
         && (to == null || to.migrationCores() > 0);
   }
 
-  private Resource cores(Host host) {
+  private SharedResource cores(Host host) {
     return named(Kind.CORES, host.name(), NANOS_A_SECOND * host.migrationCores());
   }
 
   /** A host's port, if any move has needed it. */
-  public @Nullable Resource port(String host) {
+  public @Nullable SharedResource port(String host) {
     return byName.getOrDefault(Kind.HOST, Map.of()).get(host);
   }
 
   /** The resource of that name. It keeps its index if its capacity has changed. */
-  public Resource named(Kind kind, String name, double perS) {
-    Map<String, Resource> ofKind = byName.computeIfAbsent(kind, _ -> new HashMap<>());
-    Resource known = ofKind.get(name);
+  public SharedResource named(Kind kind, String name, double perS) {
+    Map<String, SharedResource> ofKind = byName.computeIfAbsent(kind, _ -> new HashMap<>());
+    SharedResource known = ofKind.get(name);
     if (known != null && known.perS() == perS) {
       return known;
     }
-    var resource = new Resource(known == null ? all.size() : known.index(), kind, name, perS);
+    var resource = new SharedResource(known == null ? all.size() : known.index(), kind, name, perS);
     ofKind.put(name, resource);
     if (known == null) {
       all.add(resource);
@@ -156,7 +160,7 @@ public final class Resources {
   }
 
   /** In the order in which they were first needed. */
-  public List<Resource> all() {
+  public List<SharedResource> all() {
     return Collections.unmodifiableList(all);
   }
 }

@@ -37,10 +37,10 @@ public interface StartRule {
   boolean wereUnused(HallPair halls);
 
   /** Whether some host or rack of the move has no rate to waste. */
-  boolean isCritical(Needs ports);
+  boolean isCritical(ResourceCosts ports);
 
   /** Whether others would make way for the move, so that it needs nothing to be free. */
-  default boolean feedsIdleHost(Needs ports) {
+  default boolean feedsIdleHost(ResourceCosts ports) {
     return false;
   }
 
@@ -50,7 +50,7 @@ public interface StartRule {
   }
 
   /** Whether the links have enough left to begin the move on. */
-  default boolean hasLinks(Needs ports) {
+  default boolean hasLinks(ResourceCosts ports) {
     return allocator().links().free(ports.halls())
         > SLIVER_SHARE * Math.min(ports.topPerS(), room(ports));
   }
@@ -59,7 +59,7 @@ public interface StartRule {
    * The same for its hosts and racks. The least rate is a share of the stream limit, not of its own
    * top rate, or it would go to a slow host far down the order.
    */
-  default boolean hasPorts(Needs ports) {
+  default boolean hasPorts(ResourceCosts ports) {
     double free = allocator().free(ports);
     return free > PORT_SHARE * Math.min(ports.topPerS(), room(ports))
         || (free > SLIVER_SHARE * Math.min(ports.streamPerS(), room(ports))
@@ -67,8 +67,8 @@ public interface StartRule {
   }
 
   /** Whether some member of a unit has ports, or with {@code onlyCritical} critical ones. */
-  default boolean anyHasPorts(List<Needs> members, boolean onlyCritical) {
-    for (Needs ports : members) {
+  default boolean anyHasPorts(List<ResourceCosts> members, boolean onlyCritical) {
+    for (ResourceCosts ports : members) {
       if (((!onlyCritical || isCritical(ports)) && hasPorts(ports)) || feedsIdleHost(ports)) {
         return true;
       }
@@ -79,7 +79,7 @@ public interface StartRule {
   /**
    * Whether a unit has ports to start on, and reason to go before that many moves which have none.
    */
-  default boolean mayPass(List<Needs> members, int passed, boolean linksCanIdle) {
+  default boolean mayPass(List<ResourceCosts> members, int passed, boolean linksCanIdle) {
     boolean far = passed >= NEAR && !members.getFirst().halls().isLocal();
     boolean early = (far || (members.size() > 1 && passed > 0)) && linksCanIdle;
     // Some member of a large group always has ports.
@@ -87,7 +87,7 @@ public interface StartRule {
         && (!far || 2 * members.stream().filter(this::hasPorts).count() > members.size());
   }
 
-  private double room(Needs ports) {
+  private double room(ResourceCosts ports) {
     return allocator().links().usable().between(ports.halls());
   }
 }

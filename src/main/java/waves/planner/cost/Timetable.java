@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
-import waves.planner.model.Copy;
 import waves.planner.model.MemoryBytes;
+import waves.planner.model.RemainingPreCopy;
 import waves.planner.model.WireBytes;
 import waves.planner.model.WireRate;
 import waves.planner.model.Writes;
@@ -68,10 +68,16 @@ public final class Timetable {
    * @param last its slot in the timetable before
    * @param awaitedS it delays the commit by no more than this
    */
-  public record Member(Copy copy, Needs ports, Needs later, Step step, Slot last, double awaitedS) {
+  public record Member(
+      RemainingPreCopy copy,
+      ResourceCosts ports,
+      ResourceCosts later,
+      Step step,
+      Slot last,
+      double awaitedS) {
 
     /** One that has yet to begin. */
-    public Member(Copy copy, Needs ports, Needs later) {
+    public Member(RemainingPreCopy copy, ResourceCosts ports, ResourceCosts later) {
       this(copy, ports, later, Step.WAITING, Slot.NONE, Double.POSITIVE_INFINITY);
     }
 
@@ -128,7 +134,7 @@ public final class Timetable {
       this.member = member;
     }
 
-    Needs ports() {
+    ResourceCosts ports() {
       return first ? member.ports : member.later;
     }
   }
@@ -210,7 +216,7 @@ public final class Timetable {
     double flow = roomBytesPerS;
     for (Member member : members) {
       for (int i = 0; i < member.ports.size(); i++) {
-        Resource resource = member.ports.resource(i);
+        SharedResource resource = member.ports.resource(i);
         if (memory.of(resource) > member.ports.cost(i) * bytes / 2) {
           flow = Math.min(flow, bytes / memory.seconds(resource));
         }
@@ -240,7 +246,7 @@ public final class Timetable {
     if (top <= 0) {
       return stint;
     }
-    Copy copy = member.copy;
+    RemainingPreCopy copy = member.copy;
     double firstS = copy.firstRound() ? wire(copy.unsent(), member.ports) / top(member.ports) : 0;
     double waitS =
         (member.step == Step.WAITING ? member.last.leadS : lastTimeS) - member.last.catchUpLeadS;
@@ -263,18 +269,18 @@ public final class Timetable {
   }
 
   /** What a member will have to catch up on, if it begins to after this long. */
-  public static MemoryBytes behind(Copy copy, double waitS) {
-    Copy.Terms terms = copy.terms();
+  public static MemoryBytes behind(RemainingPreCopy copy, double waitS) {
+    RemainingPreCopy.Terms terms = copy.terms();
     Writes writes = copy.writes().throttled(terms.throttledEarly() ? terms.throttle() : 0);
     MemoryBytes now = copy.firstRound() ? copy.dirty() : copy.unsent();
     return new MemoryBytes(writes.dirtyAfter(now.bytes(), waitS));
   }
 
-  private double top(Needs ports) {
+  private double top(ResourceCosts ports) {
     return Math.min(ports.topPerS(), roomBytesPerS);
   }
 
-  private double wire(MemoryBytes amount, Needs ports) {
+  private double wire(MemoryBytes amount, ResourceCosts ports) {
     return costs.on(ports).encoding().wire(amount).bytes();
   }
 

@@ -9,9 +9,9 @@ import waves.planner.api.ClusterView;
 import waves.planner.cost.Allocator;
 import waves.planner.cost.Feasibility;
 import waves.planner.cost.JointConvergence.Member;
-import waves.planner.cost.Needs;
-import waves.planner.cost.Resource;
+import waves.planner.cost.ResourceCosts;
 import waves.planner.cost.Resources;
+import waves.planner.cost.SharedResource;
 import waves.planner.cost.StartRule;
 import waves.planner.links.LinkRates;
 import waves.planner.links.Topology;
@@ -116,7 +116,7 @@ final class Bandwidth implements StartRule {
   private void limitPorts() {
     allocator.liftLimits();
     slowHosts.forEach((host, bytesPerS) -> {
-      if (resources.port(host) instanceof Resource port) {
+      if (resources.port(host) instanceof SharedResource port) {
         allocator.limit(port, bytesPerS);
       }
     });
@@ -145,12 +145,12 @@ final class Bandwidth implements StartRule {
   }
 
   /** A move's hosts and racks. */
-  Needs ports(Host from, Host to, Compression compression) {
+  ResourceCosts ports(Host from, Host to, Compression compression) {
     return resources.between(measured(from), measured(to), limits(), compression);
   }
 
   /** The same with references, where the destination can read the VM's disks. */
-  Needs referring(String vm, Host from, Host to, Compression compression) {
+  ResourceCosts referring(String vm, Host from, Host to, Compression compression) {
     return resources.between(
         measured(from), measured(to), limits(), compression, cluster.storageAt(to, vm), true);
   }
@@ -186,7 +186,7 @@ final class Bandwidth implements StartRule {
   }
 
   @Override
-  public boolean isCritical(Needs ports) {
+  public boolean isCritical(ResourceCosts ports) {
     return of(ports.halls()).backlogs.isCritical(ports);
   }
 
@@ -195,9 +195,9 @@ final class Bandwidth implements StartRule {
    * make way for such a move once it is admitted.
    */
   @Override
-  public boolean feedsIdleHost(Needs ports) {
+  public boolean feedsIdleHost(ResourceCosts ports) {
     for (int i = 0; i < ports.size(); i++) {
-      Resource port = ports.resource(i);
+      SharedResource port = ports.resource(i);
       if (port.isOfHost() && allocator.free(port) <= PORT_SHARE * ports.topPerS() * ports.cost(i)) {
         return false;
       }

@@ -21,7 +21,7 @@ import waves.planner.api.Directives;
 import waves.planner.api.Offers;
 import waves.planner.cost.JointConvergence.Member;
 import waves.planner.cost.Load;
-import waves.planner.cost.Needs;
+import waves.planner.cost.ResourceCosts;
 import waves.planner.work.Goal;
 import waves.site.Host;
 import waves.site.Vm;
@@ -212,7 +212,7 @@ final class BookingWindow {
       }
       boolean counts = !isOfNoUse(entry, idle, nowS) || spare++ >= MOST_SPARE;
       for (int i = 0; i < entry.ports.size(); i++) {
-        Needs ports = entry.ports.get(i);
+        ResourceCosts ports = entry.ports.get(i);
         double bytes =
             Math.min(
                 sampler.emptyPages.filledShare() * ports.packed() * entry.memories[i],

@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import waves.planner.api.AttemptView;
 import waves.planner.api.ClusterView;
-import waves.planner.api.Move;
 import waves.planner.cost.JointConvergence.Member;
 import waves.planner.work.Controls;
 import waves.planner.work.DrainTerms;
@@ -90,10 +90,10 @@ final class CommitGroups {
   }
 
   /** Follows the attempts, and returns whether rates must be handed out again. */
-  boolean follow(Collection<? extends Move> moves, double nowS) {
+  boolean follow(Collection<? extends AttemptView> moves, double nowS) {
     boolean changed = false;
     int place = 0;
-    for (Move move : moves) {
+    for (AttemptView move : moves) {
       if (place == followed.size() || !move.equals(followed.get(place).move())) {
         followed.subList(place, followed.size()).clear();
         followed.add(migrationOf(move, nowS));
@@ -109,7 +109,7 @@ final class CommitGroups {
     return changed;
   }
 
-  private Migration migrationOf(Move move, double nowS) {
+  private Migration migrationOf(AttemptView move, double nowS) {
     Migration migration = byVm.get(move.vm().name());
     if (migration == null) {
       migration = adopt(move, nowS);
@@ -120,7 +120,7 @@ final class CommitGroups {
     return migration;
   }
 
-  private Migration adopt(Move move, double nowS) {
+  private Migration adopt(AttemptView move, double nowS) {
     Vm vm = move.vm();
     String declared = move.halls().isLocal() ? "" : vm.affinityGroup();
     String hall = move.destination().hall();
@@ -173,7 +173,7 @@ final class CommitGroups {
     for (Migration migration : all.stream().flatMap(group -> group.members().stream()).toList()) {
       String name = migration.vm().name();
       Vm vm = cluster.vm(name);
-      Move move = migration.move();
+      AttemptView move = migration.move();
       if (move != null) {
         migration.route(move.vm(), move.destination());
       } else if (vm == null || cluster.goal(name) == null || !migration.group().isAdmitted()) {
@@ -199,7 +199,8 @@ final class CommitGroups {
     }
     String checked = "";
     for (Migration member : group.members()) {
-      Vm vm = member.move() instanceof Move move ? move.vm() : cluster.vm(member.vm().name());
+      Vm vm =
+          member.move() instanceof AttemptView move ? move.vm() : cluster.vm(member.vm().name());
       if (vm == null || vm.affinityGroup().isEmpty() || vm.affinityGroup().equals(checked)) {
         continue;
       }

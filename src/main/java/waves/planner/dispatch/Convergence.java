@@ -2,8 +2,8 @@ package waves.planner.dispatch;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import waves.planner.api.AttemptView.Stage;
 import waves.planner.api.ClusterView;
-import waves.planner.api.Move.Stage;
 import waves.planner.cost.CostModel;
 import waves.planner.cost.Feasibility;
 import waves.planner.cost.FinalCopy;

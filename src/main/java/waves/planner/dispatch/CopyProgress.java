@@ -1,11 +1,11 @@
 package waves.planner.dispatch;
 
-import waves.planner.api.Move;
-import waves.planner.api.Move.Stage;
-import waves.planner.model.Copy;
+import waves.planner.api.AttemptView;
+import waves.planner.api.AttemptView.Stage;
 import waves.planner.model.Encoding;
 import waves.planner.model.MemoryBytes;
 import waves.planner.model.MemoryRate;
+import waves.planner.model.RemainingPreCopy;
 import waves.planner.model.WireRate;
 import waves.planner.model.Writes;
 
@@ -28,7 +28,7 @@ final class CopyProgress {
     STATE
   }
 
-  private final Move move;
+  private final AttemptView move;
   private final DirtyRateEstimator estimator;
   private final double admittedAtS;
 
@@ -46,7 +46,7 @@ final class CopyProgress {
   private double throttleSinceS = Double.NEGATIVE_INFINITY;
   private double reportedThrottle;
 
-  CopyProgress(Move move, DirtyRateEstimator estimator, double nowS) {
+  CopyProgress(AttemptView move, DirtyRateEstimator estimator, double nowS) {
     this.move = move;
     this.estimator = estimator;
     admittedAtS = nowS;
@@ -104,7 +104,7 @@ final class CopyProgress {
     round = move.round();
   }
 
-  Move move() {
+  AttemptView move() {
     return move;
   }
 
@@ -149,7 +149,7 @@ final class CopyProgress {
   }
 
   /** What is left of that copy, which has not begun. */
-  Copy rest(Copy whole) {
+  RemainingPreCopy rest(RemainingPreCopy whole) {
     double left = move.remainingBytes();
     if (isPastRoundOne()) {
       return whole.catchingUp(new MemoryBytes(left));

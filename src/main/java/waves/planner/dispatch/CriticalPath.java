@@ -14,19 +14,19 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
+import waves.planner.api.AttemptView;
 import waves.planner.api.ClusterView;
-import waves.planner.api.Move;
 import waves.planner.cost.CostModel;
 import waves.planner.cost.Load;
-import waves.planner.cost.Needs;
+import waves.planner.cost.ResourceCosts;
 import waves.planner.cost.StartRule;
 import waves.planner.dispatch.RawShares.Work;
 import waves.planner.links.LinkRates;
 import waves.planner.model.Compression;
-import waves.planner.model.Copy;
 import waves.planner.model.MemoryBytes;
 import waves.planner.model.MemoryRate;
 import waves.planner.model.PreCopy;
+import waves.planner.model.RemainingPreCopy;
 import waves.planner.model.WireRate;
 import waves.planner.work.Controls;
 import waves.site.HallPair;
@@ -124,7 +124,7 @@ final class CriticalPath {
   private final ClusterView cluster;
   private final Bandwidth bandwidth;
   private final Set<HallPair> pairs;
-  private final Backlogs backlogs = new Backlogs();
+  private final WireBacklogs backlogs = new WireBacklogs();
   private final MoveQueue queue;
   private final Sampler sampler;
   private final Set<String> underWay = new HashSet<>();
@@ -322,7 +322,7 @@ final class CriticalPath {
               .ifPresent(entry -> count.shut.addAll(entry.requests));
         } else {
           migration.reprice();
-          Needs best = migration.compressedPorts();
+          ResourceCosts best = migration.compressedPorts();
           double more = migration.toGoBytes() * best.packed() / migration.ports().packed();
           double portsS = add(count, work(migration.copy(), best, more, migration.paths()));
           if (queue.of(migration.vm().name()) instanceof QueueEntry entry) {
@@ -383,7 +383,7 @@ final class CriticalPath {
     boolean allWait = entry.waitingAt == cluster.revision();
     entry.waitingAt = cluster.revision();
     for (int i = 0; i < entry.ports.size(); i++) {
-      Needs path = likelyPorts(entry, i);
+      ResourceCosts path = likelyPorts(entry, i);
       String name = entry.unit.vms().get(i).name();
       entry.ports.set(i, backlogs.goesRaw(name) ? path.raw() : path);
       if (!allWait && !waits(name)) {
@@ -397,7 +397,8 @@ final class CriticalPath {
       boolean nearEnd = NEAR_END * more / top >= countedLeftS;
       if (nearEnd || backlogs.hasScarceCores(path)) {
         Vm vm = entry.unit.vms().get(i);
-        Copy copy = Copy.of(vm, sampler.of(vm).writes).inFirstRound(filled, MemoryBytes.NONE);
+        RemainingPreCopy copy =
+            RemainingPreCopy.of(vm, sampler.of(vm).writes).inFirstRound(filled, MemoryBytes.NONE);
         more = nearEnd ? costs.on(path).price(copy, new WireRate(top)).wire().bytes() : more;
         work = work(copy, path, more, paths);
       }
@@ -429,7 +430,7 @@ final class CriticalPath {
    * Sampling a large hall takes a minute, and cores that idled until then would be lost. So a VM
    * that was planned without a sample counts as its latest sample says, or as the others do.
    */
-  private Needs likelyPorts(QueueEntry entry, int member) {
+  private ResourceCosts likelyPorts(QueueEntry entry, int member) {
     Vm vm = entry.unit.vms().get(member);
     return entry.unsampled.get(vm.name()) instanceof Host to
             && cluster.vm(vm.name()) instanceof Vm now
@@ -465,7 +466,7 @@ final class CriticalPath {
    * A move that is expected to send these bytes. Where its source's cores are scarce, the choice
    * between its guest and the others there also weighs what a slow copy leaves to be sent again.
    */
-  private Work work(Copy copy, Needs path, double bytes, PairRoom paths) {
+  private Work work(RemainingPreCopy copy, ResourceCosts path, double bytes, PairRoom paths) {
     String vm = copy.vm().name();
     if (!backlogs.hasScarceCores(path) || path.refers()) {
       return new Work(vm, path, bytes, bytes / path.packed());
@@ -495,11 +496,11 @@ final class CriticalPath {
     return portsS;
   }
 
-  private static double add(Totals totals, Needs path, double more) {
+  private static double add(Totals totals, ResourceCosts path, double more) {
     totals.bytes += more;
     totals.bytesByPair.merge(path.halls(), more, Double::sum);
     totals.load.add(path, more);
-    totals.hostS = Math.max(totals.hostS, Backlogs.hostS(totals.load, path));
+    totals.hostS = Math.max(totals.hostS, WireBacklogs.hostS(totals.load, path));
     return totals.load.longestS(path);
   }
 
@@ -564,7 +565,7 @@ final class CriticalPath {
   private double presentToGoS(Migration migration) {
     migration.reprice();
     double sentBytes =
-        migration.move() instanceof Move move && move.round() > 0
+        migration.move() instanceof AttemptView move && move.round() > 0
             ? move.leasedBytesPerS() * Math.min(REACTION_S, atS - move.measuredAtS())
             : 0;
     return Math.max(0, migration.toGoS() - sentBytes / Math.max(1, migration.topBytesPerS()));
@@ -580,7 +581,7 @@ final class CriticalPath {
   }
 
   /** A rack goes before all else only once the links can idle. Until then it has a price. */
-  private int busyFor(Needs path, double seconds) {
+  private int busyFor(ResourceCosts path, double seconds) {
     return StartRule.linksCanIdle(usualLinksS, backlogs.rackS(path))
         ? backlogs.portsBusyFor(path, seconds)
         : backlogs.hostsBusyFor(path, seconds);
@@ -611,7 +612,7 @@ final class CriticalPath {
   /** How long the unit can be put off without lengthening the night. */
   double slackS(QueueEntry entry) {
     double busyS = Math.max(entry.longestS, entry.unit.endS() - entry.unit.startS());
-    for (Needs path : entry.ports) {
+    for (ResourceCosts path : entry.ports) {
       busyS = Math.max(busyS, backlogs.longestS(path, TRUNK_SHARE * bytes));
     }
     return leftS - 2 * busyS;

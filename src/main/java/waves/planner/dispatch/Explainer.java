@@ -119,7 +119,8 @@ final class Explainer {
       }
     }
     double lastEndS = endsS.values().stream().reduce(leftS, Math::max);
-    String stuck = standstill.review(isTrying(blocked), lastEndS, nowS);
+    String stuck =
+        standstill.review(isTrying(blocked) || cluster.hasStuckSeeds(nowS), lastEndS, nowS);
     String known = cluster.stall(nowS) instanceof String cause ? cause : awaitedUpgrade();
     String stall = known != null ? known : stuck;
     if (stall != null) {

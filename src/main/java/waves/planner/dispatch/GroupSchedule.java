@@ -8,8 +8,8 @@ import waves.planner.cost.Load;
 import waves.planner.cost.Timetable;
 import waves.planner.cost.Timetable.Layout;
 import waves.planner.cost.Timetable.Step;
-import waves.planner.model.Copy;
 import waves.planner.model.PauseBudget;
+import waves.planner.model.RemainingPreCopy;
 import waves.planner.model.Writes;
 
 /**
@@ -264,7 +264,7 @@ final class GroupSchedule {
 
   /** How long before its time a member may take spare rate, and save the group what that costs. */
   private double earlyS(Migration member, double flowBytesPerS, double slowestS) {
-    Copy copy = member.copy();
+    RemainingPreCopy copy = member.copy();
     double savedBytes =
         delayBytesPerS * member.encoding().wire(copy.unsent()).bytes() / flowBytesPerS;
     return Math.min(MOST_TURNS_EARLY * slowestS, savedBytes / (1 + member.writesBytesPerS()));

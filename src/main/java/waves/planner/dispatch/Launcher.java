@@ -8,10 +8,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.PriorityQueue;
-import waves.planner.NightEnd;
+import waves.planner.EvacuationEnd;
 import waves.planner.api.ClusterView;
 import waves.planner.cost.JointConvergence.Member;
-import waves.planner.cost.Needs;
+import waves.planner.cost.ResourceCosts;
 import waves.planner.dispatch.Replanner.Current;
 import waves.planner.links.LinkRates;
 import waves.planner.room.ChatterGuard;
@@ -59,7 +59,7 @@ final class Launcher {
   private final QuietSpells quietSpells;
   private final CriticalPaths criticalPaths;
   private final ChatterGuards chatter;
-  private final Vacancies vacancies;
+  private final SpareRates vacancies;
   private final BookingWindow bookings;
   private double lookedAtAllS = Double.NEGATIVE_INFINITY;
 
@@ -84,7 +84,7 @@ final class Launcher {
       QuietSpells quietSpells,
       CriticalPaths criticalPaths,
       ChatterGuards chatter,
-      Vacancies vacancies) {
+      SpareRates vacancies) {
     this.vacancies = vacancies;
     this.chatter = chatter;
     this.cluster = cluster;
@@ -234,7 +234,7 @@ final class Launcher {
   /** A unit with no time to lose does not wait for a core, since it can cross uncompressed. */
   private boolean hasPortsIfUncompressed(QueueEntry entry) {
     return bandwidth.anyHasPorts(entry.ports, false)
-        || bandwidth.anyHasPorts(Lists.transform(entry.ports, Needs::raw), false);
+        || bandwidth.anyHasPorts(Lists.transform(entry.ports, ResourceCosts::raw), false);
   }
 
   /**
@@ -292,7 +292,7 @@ final class Launcher {
               .count()
           > streams;
     }
-    return groups.moves(halls) > streams + NightEnd.MOST_PARKED;
+    return groups.moves(halls) > streams + EvacuationEnd.MOST_PARKED;
   }
 
   /**
@@ -428,12 +428,12 @@ final class Launcher {
         if (to != null) {
           plan.book().pin(migration.vm().name(), to.name());
         }
-        Needs own = migration.ports();
+        ResourceCosts own = migration.ports();
         if (!bandwidth.hasPorts(own) && bandwidth.feedsIdleHost(own)) {
           bandwidth.allocator().charge(own, own.topPerS()); // One such move is enough for a host.
         }
       }
-      Needs ports = group.first().ports();
+      ResourceCosts ports = group.first().ports();
       vacancies.take(
           group.halls(), group.size() * bandwidth.allocator().grant(ports, 0, ports.topPerS()));
     }

@@ -4,17 +4,17 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import org.jspecify.annotations.Nullable;
-import waves.planner.api.Move;
-import waves.planner.api.Move.Stage;
+import waves.planner.api.AttemptView;
+import waves.planner.api.AttemptView.Stage;
 import waves.planner.cost.JointConvergence.Member;
-import waves.planner.cost.Needs;
+import waves.planner.cost.ResourceCosts;
 import waves.planner.model.Compression;
-import waves.planner.model.Copy;
 import waves.planner.model.Encoding;
 import waves.planner.model.MemoryBytes;
 import waves.planner.model.MemoryRate;
 import waves.planner.model.PauseBudget;
 import waves.planner.model.Price;
+import waves.planner.model.RemainingPreCopy;
 import waves.planner.model.WireRate;
 import waves.planner.model.Writes;
 import waves.site.HallPair;
@@ -31,7 +31,7 @@ final class Migration {
   private static final double CAUGHT_UP_S = 0.25;
 
   /** What a migration needs until a plan has found it a destination. It can be given no rate. */
-  private static final Needs UNPLACED = Needs.stream(0);
+  private static final ResourceCosts UNPLACED = ResourceCosts.stream(0);
 
   private static final double ADMIT_AGAIN_S = 0.5;
 
@@ -43,9 +43,9 @@ final class Migration {
       double heardAtS,
       boolean pastRoundOne,
       Writes writes,
-      Copy.Terms terms,
-      Needs ports,
-      Needs later) {}
+      RemainingPreCopy.Terms terms,
+      ResourceCosts ports,
+      ResourceCosts later) {}
 
   private final CommitGroup group;
   private final DirtyRateEstimator estimator;
@@ -61,9 +61,9 @@ final class Migration {
   private Compression compression = Compression.RAW;
 
   /** Its ports without and with the links, compressed if they can be. */
-  private Needs ports = UNPLACED;
+  private ResourceCosts ports = UNPLACED;
 
-  private Needs needs = UNPLACED;
+  private ResourceCosts needs = UNPLACED;
   private boolean heldCompressed = true;
 
   /** Whether compression is the cheaper way to send the present round, given its guest's writes. */
@@ -73,9 +73,9 @@ final class Migration {
   private boolean leavesCores;
 
   /** The same for round one, with references if it can have any. */
-  private Needs referringPorts = UNPLACED;
+  private ResourceCosts referringPorts = UNPLACED;
 
-  private Needs referringNeeds = UNPLACED;
+  private ResourceCosts referringNeeds = UNPLACED;
 
   /** Whether it sends references just now. */
   private boolean refers;
@@ -150,44 +150,44 @@ final class Migration {
   }
 
   /** Its hosts and racks. */
-  Needs ports() {
+  ResourceCosts ports() {
     return refers ? referringPorts : pages();
   }
 
-  /** See {@link Backlogs#hasScarceCores}. */
+  /** See {@link WireBacklogs#hasScarceCores}. */
   boolean hasScarceCores() {
     return paths().backlogs.hasScarceCores(ports());
   }
 
   /** The same for the pages that it sends as they are, as all that its guest writes. */
-  private Needs pages() {
+  private ResourceCosts pages() {
     return compressed ? ports : ports.raw();
   }
 
   /** The same for catching up. */
-  Needs later() {
+  ResourceCosts later() {
     return heldCompressed && !leavesCores ? ports : ports.raw();
   }
 
   /** Its hosts and racks if cores and links were plentiful. */
-  Needs compressedPorts() {
+  ResourceCosts compressedPorts() {
     return refers ? referringPorts : prefersCompression ? ports : ports.raw();
   }
 
   /** Its hosts and racks, and the links. */
-  Needs needs() {
+  ResourceCosts needs() {
     return refers ? referringNeeds : pageNeeds();
   }
 
   /** The same without references. */
-  Needs pageNeeds() {
+  ResourceCosts pageNeeds() {
     return compressed ? needs : needs.raw();
   }
 
   /** Sets its destination, and takes in any change to the VM's limits. */
   void route(Vm now, @Nullable Host destination) {
     vm = now;
-    from = move() instanceof Move move ? move.source() : from;
+    from = move() instanceof AttemptView move ? move.source() : from;
     to = destination;
     halls = destination == null ? halls : HallPair.of(from, destination);
     compression = known();
@@ -205,7 +205,7 @@ final class Migration {
   }
 
   private Compression known() {
-    Move move = move();
+    AttemptView move = move();
     if (move != null && stage() != Stage.PREPARING && !move.mayCompress()) {
       return Compression.RAW;
     } else if (move != null && move.compression() instanceof Compression lately) {
@@ -337,12 +337,12 @@ final class Migration {
     return true;
   }
 
-  @Nullable Move move() {
+  @Nullable AttemptView move() {
     return attempt == null ? null : attempt.move();
   }
 
   /** Follows its attempt, and returns whether rates must be handed out again. */
-  boolean follow(Move live, double nowS) {
+  boolean follow(AttemptView live, double nowS) {
     CopyProgress known = attempt;
     boolean admitted = known == null || !known.move().equals(live);
     CopyProgress progress =
@@ -386,7 +386,7 @@ final class Migration {
 
   /** Whether every lane that it tries stalls. It is able in between, to try again. */
   boolean isUnanswered() {
-    return move() instanceof Move move && move.unanswered();
+    return move() instanceof AttemptView move && move.unanswered();
   }
 
   boolean isStuck() {
@@ -395,7 +395,9 @@ final class Migration {
 
   /** So much of a rate as it should have, which is a trickle while it is unanswered. */
   double usable(double bytesPerS) {
-    return move() instanceof Move move ? Math.min(bytesPerS, move.probeBytesPerS()) : bytesPerS;
+    return move() instanceof AttemptView move
+        ? Math.min(bytesPerS, move.probeBytesPerS())
+        : bytesPerS;
   }
 
   /** Whether a rate would be of use to it now. */
@@ -525,8 +527,8 @@ final class Migration {
   }
 
   /** What is left of its copy. */
-  Copy copy() {
-    Copy whole = Copy.of(vm, estimator.writes).on(terms());
+  RemainingPreCopy copy() {
+    RemainingPreCopy whole = RemainingPreCopy.of(vm, estimator.writes).on(terms());
     return attempt != null
         ? attempt.rest(whole)
         : whole.inFirstRound(
@@ -534,9 +536,9 @@ final class Migration {
             MemoryBytes.NONE);
   }
 
-  private Copy.Terms terms() {
+  private RemainingPreCopy.Terms terms() {
     Convergence convergence = group.convergence();
-    return new Copy.Terms(
+    return new RemainingPreCopy.Terms(
         group.size(), convergence.finalCopy().windowS(), throttle, convergence.throttlesEarly());
   }
 

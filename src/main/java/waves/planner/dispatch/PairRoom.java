@@ -35,7 +35,7 @@ final class PairRoom {
   double sentRawAtS = Double.NEGATIVE_INFINITY;
 
   /** As its {@link CriticalPath} has counted them. */
-  Backlogs backlogs = new Backlogs();
+  WireBacklogs backlogs = new WireBacklogs();
 
   PairRoom(double bytesPerS, CostModel costs) {
     this.bytesPerS = bytesPerS;

@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import waves.planner.Plan;
-import waves.planner.cost.Needs;
+import waves.planner.cost.ResourceCosts;
 import waves.planner.cost.Resources;
 import waves.planner.order.HallTraffic;
 import waves.planner.work.Blocked;
@@ -78,7 +78,7 @@ final class PlannedQueue {
     for (Vm vm : unit.vms()) {
       Host from = requireNonNull(hosts.get(vm.host()));
       Host to = requireNonNull(hosts.get(plan.destinations().getOrDefault(vm.name(), vm.host())));
-      Needs ports = resources.planned(vm, from, to, plan.backlog());
+      ResourceCosts ports = resources.planned(vm, from, to, plan.backlog());
       entry.plannedPorts.add(ports);
       if (!ports.isCompressed()
           && site.mayCompress(vm)

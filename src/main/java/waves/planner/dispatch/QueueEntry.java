@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
-import waves.planner.cost.Needs;
+import waves.planner.cost.ResourceCosts;
 import waves.planner.model.WireRate;
 import waves.planner.work.Obstacle;
 import waves.planner.work.Precedence;
@@ -36,13 +36,13 @@ final class QueueEntry {
   double resendFactor;
 
   /** The hosts and racks on its VMs' ways to their planned destinations. */
-  final List<Needs> plannedPorts = new ArrayList<>();
+  final List<ResourceCosts> plannedPorts = new ArrayList<>();
 
   /** By VM that was planned before its compression had been sampled, its planned destination. */
   Map<String, Host> unsampled = Map.of();
 
   /** The ports by the last count, which knows later samples and the choice of {@link RawShares}. */
-  final List<Needs> ports = new ArrayList<>();
+  final List<ResourceCosts> ports = new ArrayList<>();
 
   /** It waits for no quiet spell: the operator has put it first, or the links would idle. */
   boolean urgent;

@@ -8,13 +8,13 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import waves.planner.NightEnd;
+import waves.planner.EvacuationEnd;
+import waves.planner.api.AttemptView;
+import waves.planner.api.AttemptView.Stage;
 import waves.planner.api.ClusterView.PressingSeed;
-import waves.planner.api.Move;
-import waves.planner.api.Move.Stage;
 import waves.planner.api.Pace;
 import waves.planner.cost.Allocator;
-import waves.planner.cost.Needs;
+import waves.planner.cost.ResourceCosts;
 import waves.planner.cost.Timetable.Step;
 import waves.planner.dispatch.GroupSchedule.Phase;
 import waves.planner.links.LinkShares;
@@ -99,7 +99,7 @@ final class RateScheduler {
   private final MoveQueue queue;
   private final CriticalPaths criticalPaths;
   private final List<Place> line = new ArrayList<>();
-  private final Vacancies vacancies;
+  private final SpareRates vacancies;
   private final StoreShares stores = new StoreShares();
   private final List<Migration> probing = new ArrayList<>();
 
@@ -121,11 +121,11 @@ final class RateScheduler {
     this.bandwidth = bandwidth;
     this.criticalPaths = criticalPaths;
     allocator = bandwidth.allocator();
-    vacancies = new Vacancies(bandwidth);
+    vacancies = new SpareRates(bandwidth);
   }
 
   /** What the last round has left for new moves. */
-  Vacancies vacancies() {
+  SpareRates vacancies() {
     return vacancies;
   }
 
@@ -145,7 +145,7 @@ final class RateScheduler {
     vacancies.clear();
     alert = false;
 
-    mayPark = NightEnd.MOST_PARKED;
+    mayPark = EvacuationEnd.MOST_PARKED;
     finishingSinceS.clear();
     for (Place before : line) {
       boolean yielded = before.priority != Priority.PARKED && !before.group.isSending();
@@ -289,7 +289,7 @@ final class RateScheduler {
 
   private void keep(CommitGroup group) {
     for (Migration member : group.members()) {
-      Move move = member.move();
+      AttemptView move = member.move();
       if (move != null && member.stage() != Stage.READY) {
         allocator.charge(member.needs(), move.leasedBytesPerS());
         vacancies.stops(member.needs(), move.leasedBytesPerS());
@@ -400,7 +400,7 @@ final class RateScheduler {
       member.setDue(
           member.to() == null
               || member.failures() > 0
-              || (hasRoom && unadmitted++ < Vacancies.STANDBY_MEMBERS));
+              || (hasRoom && unadmitted++ < SpareRates.STANDBY_MEMBERS));
       if (member.isBegun() || hasRoom) {
         raise(member, wanted);
       }
@@ -426,7 +426,7 @@ final class RateScheduler {
    */
   private void speedUp(CommitGroup group, boolean starved, double nowS) {
     for (Migration member : group.members()) {
-      Needs packed = member.needs();
+      ResourceCosts packed = member.needs();
       double rate = member.bytesPerS();
       boolean hurried = member.usable(member.schedule().wantedBytesPerS()) >= member.topBytesPerS();
       if (packed.isCompressed() && hurried && member.isAble() && (!starved || rate == 0)) {
@@ -515,7 +515,7 @@ final class RateScheduler {
     // A member that is paced for a far commit would report its readiness for nothing.
     boolean watched = group.schedule().phase() == Phase.CONVERGING || isNear(group, ALERT_S);
     for (Migration member : group.members()) {
-      Move move = member.move();
+      AttemptView move = member.move();
       if (move == null) {
         continue;
       }

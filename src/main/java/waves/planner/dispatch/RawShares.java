@@ -7,8 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import waves.planner.cost.Load;
-import waves.planner.cost.Needs;
-import waves.planner.cost.Resource;
+import waves.planner.cost.ResourceCosts;
+import waves.planner.cost.SharedResource;
 
 /**
  * Chooses the guests that cross uncompressed because their source's cores cannot compress all of
@@ -30,7 +30,7 @@ final class RawShares {
    * @param bytes if it has these needs met
    * @param rawBytes if it crosses uncompressed, which is quicker and so leaves less to send again
    */
-  record Work(String vm, Needs needs, double bytes, double rawBytes) {
+  record Work(String vm, ResourceCosts needs, double bytes, double rawBytes) {
     /** How long it takes all the cores of its source. */
     private double coresS() {
       return bytes / needs.sourceCoresPerS();
@@ -50,7 +50,7 @@ final class RawShares {
     }
   }
 
-  private final Map<Resource, List<Work>> bySource = new LinkedHashMap<>();
+  private final Map<SharedResource, List<Work>> bySource = new LinkedHashMap<>();
 
   /** What the ports and the links would carry if cores were plentiful. */
   private final Load least = new Load();
@@ -59,7 +59,7 @@ final class RawShares {
   private double leastPortS;
 
   void add(Work work) {
-    Needs needs = work.needs;
+    ResourceCosts needs = work.needs;
     leastBytes += work.bytes;
     least.add(needs.raw(), work.bytes);
     leastPortS = Math.max(leastPortS, least.longestS(needs.raw()));
@@ -121,12 +121,12 @@ final class RawShares {
     double bytes = leastBytes;
     double longestS = 0;
     for (Share share : shares) {
-      Needs raw = share.guest.needs.raw();
+      ResourceCosts raw = share.guest.needs.raw();
       double more = share.raw * share.guest.savedBytes();
       bytes += more;
       added.add(raw, more);
       for (int i = 0; i < raw.size(); i++) {
-        Resource port = raw.resource(i);
+        SharedResource port = raw.resource(i);
         longestS = Math.max(longestS, least.seconds(port) + added.seconds(port));
       }
     }

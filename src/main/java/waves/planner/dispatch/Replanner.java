@@ -25,7 +25,7 @@ import waves.planner.order.HallTraffic;
 import waves.planner.room.ChatterGuards;
 import waves.planner.room.Rooms;
 import waves.planner.work.Goal;
-import waves.planner.work.Progress;
+import waves.planner.work.ProgressSoFar;
 import waves.site.Hop;
 import waves.site.Site;
 import waves.site.Vm;
@@ -312,7 +312,7 @@ final class Replanner {
         .splits()
         .forEach(split -> splitsLeftS.put(split.group(), SplitGuard.leftS(split, cluster)));
     var progress =
-        new Progress(
+        new ProgressSoFar(
             earlier,
             revised ? Map.of() : groups.leftShares(),
             splitsLeftS,

@@ -30,7 +30,7 @@ import waves.planner.placement.Destinations;
 import waves.planner.room.ChatterGuards;
 import waves.planner.work.Blocked;
 import waves.planner.work.Goal;
-import waves.planner.work.Progress;
+import waves.planner.work.ProgressSoFar;
 import waves.planner.work.Unit;
 import waves.site.Flow;
 import waves.site.Hop;
@@ -187,7 +187,7 @@ final class SidePlans {
     cluster.background(
         () -> {
           Plan plan =
-              Planner.replan(Indexing.withinStorage(near.get()), writes, links, Progress.NONE);
+              Planner.replan(Indexing.withinStorage(near.get()), writes, links, ProgressSoFar.NONE);
           return new Part(
               plan,
               plan.newDestinations(),

@@ -5,8 +5,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import waves.planner.api.AttemptView;
 import waves.planner.api.ClusterView;
-import waves.planner.api.Move;
 import waves.site.Host;
 
 /**
@@ -57,7 +57,7 @@ final class SilentDestinations {
     avoidedUntilS.values().removeIf(untilS -> untilS <= nowS);
     for (CommitGroup group : groups) {
       for (Migration member : group.members()) {
-        if (!(member.move() instanceof Move move) || !isSilent(member, move, nowS)) {
+        if (!(member.move() instanceof AttemptView move) || !isSilent(member, move, nowS)) {
           continue;
         }
         double sinceS = before.getOrDefault(move.attempt(), nowS);
@@ -77,7 +77,7 @@ final class SilentDestinations {
     }
   }
 
-  private boolean isSilent(Migration member, Move move, double nowS) {
+  private boolean isSilent(Migration member, AttemptView move, double nowS) {
     return (member.isStalled()
             || member.isUnanswered()
             || !cluster.reachable(move.destination().name()))

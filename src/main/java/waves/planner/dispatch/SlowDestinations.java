@@ -6,8 +6,8 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
+import waves.planner.api.AttemptView;
 import waves.planner.api.ClusterView;
-import waves.planner.api.Move;
 import waves.planner.dispatch.Convergence.Hindrance;
 import waves.site.Host;
 
@@ -60,7 +60,9 @@ final class SlowDestinations {
     parkings = new HashMap<>();
     for (CommitGroup group : groups) {
       Migration member = group.first();
-      if (!group.isLone() || group.abandoned() != null || !(member.move() instanceof Move move)) {
+      if (!group.isLone()
+          || group.abandoned() != null
+          || !(member.move() instanceof AttemptView move)) {
         continue;
       }
       Host to = move.destination();

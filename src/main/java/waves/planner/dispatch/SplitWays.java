@@ -9,7 +9,7 @@ import waves.planner.api.ClusterView;
 import waves.planner.api.ClusterView.Split;
 import waves.planner.cost.CrossingTime;
 import waves.planner.cost.JointConvergence.Member;
-import waves.planner.cost.Needs;
+import waves.planner.cost.ResourceCosts;
 import waves.planner.model.WireRate;
 import waves.planner.work.Goal;
 import waves.planner.work.SeedWait;
@@ -185,7 +185,7 @@ final class SplitWays {
 
   /** From the hall of the group's remaining members to the one that they go to. */
   private HallPair wayOn(String group, CommitGroups groups) {
-    HallPair way = Needs.NOWHERE;
+    HallPair way = ResourceCosts.NOWHERE;
     for (String name : cluster.toCross(group).reversed()) {
       if (cluster.goal(name) instanceof Goal goal && cluster.vm(name) instanceof Vm vm) {
         if (groups.of(name) instanceof Migration moving

@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Map;
 import waves.planner.cost.Allocator;
 import waves.planner.cost.Load;
-import waves.planner.cost.Needs;
-import waves.planner.cost.Resource;
+import waves.planner.cost.ResourceCosts;
+import waves.planner.cost.SharedResource;
 
 /**
  * Chooses which moves send references where a shared store cannot serve them all: those that spare
@@ -57,7 +57,7 @@ final class StoreShares {
   }
 
   private void choose(Migration member, Load asked) {
-    Needs ports = member.ports();
+    ResourceCosts ports = member.ports();
     double bytesPerS =
         Math.min(
             ports.topPerS(),
@@ -65,7 +65,7 @@ final class StoreShares {
     boolean waits =
         member.gainPerRead() > KEPT * gains.getAverage() && member.vm().rules().notAfter() == null;
     asked.add(ports, LEAST_SHARE * bytesPerS);
-    boolean served = asked.longestS(ports, Resource.Kind.STORE) < (waits ? MOST_ASKED : 1);
+    boolean served = asked.longestS(ports, SharedResource.Kind.STORE) < (waits ? MOST_ASKED : 1);
     asked.add(ports, -LEAST_SHARE * bytesPerS);
     if (!served) {
       member.sendPages();
@@ -78,10 +78,10 @@ final class StoreShares {
   void served(Allocator allocator) {
     memoryBytesPerS.clear();
     for (Migration member : wanting) {
-      Needs ports = member.ports();
+      ResourceCosts ports = member.ports();
       double moreBytesPerS = Double.POSITIVE_INFINITY;
       for (int i = 0; i < ports.size(); i++) {
-        if (ports.resource(i).kind() != Resource.Kind.STORE) {
+        if (ports.resource(i).kind() != SharedResource.Kind.STORE) {
           moreBytesPerS =
               Math.min(moreBytesPerS, allocator.free(ports.resource(i)) / ports.cost(i));
         }

@@ -11,10 +11,10 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import waves.planner.Plan;
 import waves.planner.PlanInput;
+import waves.planner.api.AttemptView;
 import waves.planner.api.ClusterView;
 import waves.planner.api.Directives;
 import waves.planner.api.Dispatcher;
-import waves.planner.api.Move;
 import waves.planner.api.Outlook;
 import waves.planner.api.Waits;
 import waves.planner.cost.Backlog;
@@ -162,7 +162,7 @@ public final class WaveDispatcher implements Dispatcher {
 
   @Override
   public Directives steer(
-      Collection<? extends Move> moves, LinkRates usable, boolean mayAdmit, double nowS) {
+      Collection<? extends AttemptView> moves, LinkRates usable, boolean mayAdmit, double nowS) {
     var directives = new Directives();
 
     changed |= groups.follow(moves, nowS);
@@ -335,7 +335,7 @@ public final class WaveDispatcher implements Dispatcher {
   private static void abortIfAbandoned(CommitGroup group, Directives directives) {
     String reason = group.abandoned();
     for (Migration migration : group.members()) {
-      Move move = migration.move();
+      AttemptView move = migration.move();
       if (reason != null && move != null) {
         directives.aborts.put(move.attempt(), reason);
       }

@@ -39,9 +39,9 @@ public final class Arrangement {
   /** The nodes, first to last. Sizes must be above zero. */
   public static int[] of(Graph graph) {
     Arrangement search = new Arrangement(graph);
-    Line best = search.cycle(graph, null, Line.AT_END);
+    LinearOrder best = search.cycle(graph, null, LinearOrder.AT_END);
     for (int cycle = 1; cycle < CYCLES; cycle++) {
-      Line next = search.cycle(graph, middles(graph, best.order()), Line.AT_END);
+      LinearOrder next = search.cycle(graph, middles(graph, best.order()), LinearOrder.AT_END);
       if (next.cost() >= best.cost()) {
         break;
       }
@@ -52,7 +52,7 @@ public final class Arrangement {
 
   /** The cut summed along the line, where a node crosses once its whole size has passed. */
   public static double cost(Graph graph, int[] order) {
-    return new Line(graph, order, Line.AT_END).cost();
+    return new LinearOrder(graph, order, LinearOrder.AT_END).cost();
   }
 
   /** The indexes of the keys, lowest key first, and lowest index first among equals. */
@@ -63,7 +63,7 @@ public final class Arrangement {
     return order;
   }
 
-  private Line cycle(Graph graph, double @Nullable [] middles, double anchor) {
+  private LinearOrder cycle(Graph graph, double @Nullable [] middles, double anchor) {
     int[] order;
     if (graph.edges() == 0) {
       double[] pullPerSize = new double[graph.nodes()];
@@ -73,18 +73,18 @@ public final class Arrangement {
       Partition parts = join(graph, middles);
       Graph coarse = graph.contract(parts);
       double[] coarseMiddles = middles == null ? null : means(graph, middles, parts, coarse);
-      order = takeApart(graph, parts, cycle(coarse, coarseMiddles, Line.AT_MIDDLE).order());
+      order = takeApart(graph, parts, cycle(coarse, coarseMiddles, LinearOrder.AT_MIDDLE).order());
     }
-    Line line = sifted(graph, order, anchor);
+    LinearOrder line = sifted(graph, order, anchor);
     if (graph.nodes() > MOST_MIRRORED) {
       return line;
     }
-    Line mirrored = sifted(graph, IntArrays.reverse(line.order().clone()), anchor);
+    LinearOrder mirrored = sifted(graph, IntArrays.reverse(line.order().clone()), anchor);
     return mirrored.cost() < line.cost() ? mirrored : line;
   }
 
-  private Line sifted(Graph graph, int[] order, double anchor) {
-    Line line = new Line(graph, order, anchor);
+  private LinearOrder sifted(Graph graph, int[] order, double anchor) {
+    LinearOrder line = new LinearOrder(graph, order, anchor);
     line.sift((int) (trials / Math.max(1, graph.nodes())), SWEEPS);
     return line;
   }

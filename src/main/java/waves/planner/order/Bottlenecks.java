@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import waves.planner.cost.Job;
+import waves.planner.cost.PlanningJob;
 import waves.planner.links.LinkRates;
 import waves.site.HallPair;
 
@@ -25,9 +25,9 @@ public final class Bottlenecks {
   private final List<Map<String, Double>> copies = new ArrayList<>();
   private final Map<String, Double> busyS = new LinkedHashMap<>();
 
-  public Bottlenecks(LinkRates usable, List<Job> jobs) {
+  public Bottlenecks(LinkRates usable, List<PlanningJob> jobs) {
     this.usable = usable;
-    allLinksBytesPerS = usable.together(jobs.stream().map(Job::pair).distinct().toList());
+    allLinksBytesPerS = usable.together(jobs.stream().map(PlanningJob::pair).distinct().toList());
   }
 
   /** By limit, how long the links take for these bytes. The caller adds the copy's other limits. */

@@ -8,7 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
-import waves.planner.cost.Job;
+import waves.planner.cost.PlanningJob;
 import waves.site.Vm;
 
 /**
@@ -31,27 +31,28 @@ public final class CrowdedWindows {
    * @param earlier the VMs that an earlier plan gave up, whose choice stands
    * @param rehearse returns the jobs that are late, with those that are blocked left out
    */
-  public static void thin(List<Job> order, Set<String> earlier, Supplier<List<Job>> rehearse) {
-    List<Job> candidates =
+  public static void thin(
+      List<PlanningJob> order, Set<String> earlier, Supplier<List<PlanningJob>> rehearse) {
+    List<PlanningJob> candidates =
         order.stream()
             .filter(job -> Double.isFinite(job.closesS) && !job.split)
             .sorted(
-                Comparator.<Job>comparingDouble(job -> -job.sizeBytes() / job.moves.size())
+                Comparator.<PlanningJob>comparingDouble(job -> -job.sizeBytes() / job.moves.size())
                     .thenComparing(job -> job.name))
             .toList();
-    List<Job> givenUp = new ArrayList<>();
-    for (Job job : candidates) {
+    List<PlanningJob> givenUp = new ArrayList<>();
+    for (PlanningJob job : candidates) {
       if (job.obstacle == null && earlier.contains(job.vms().getFirst().name())) {
         giveUp(job);
         givenUp.add(job);
       }
     }
-    List<Job> late = rehearse.get();
+    List<PlanningJob> late = rehearse.get();
     for (int rounds = ROUNDS; !late.isEmpty(); rounds = Math.max(1, rounds - 1)) {
       double freedBytes = 0;
-      for (Job job : late.subList(0, Math.ceilDiv(late.size(), rounds))) {
+      for (PlanningJob job : late.subList(0, Math.ceilDiv(late.size(), rounds))) {
         if (job.obstacle == null && freedBytes < job.sizeBytes()) {
-          Job chosen =
+          PlanningJob chosen =
               candidates.stream().filter(other -> canYield(other, job)).findFirst().orElse(job);
           giveUp(chosen);
           givenUp.add(chosen);
@@ -64,7 +65,7 @@ public final class CrowdedWindows {
     retry(givenUp, candidates, rehearse);
   }
 
-  private static void giveUp(Job job) {
+  private static void giveUp(PlanningJob job) {
     job.miss(WindowMisses.crowdedOut(job));
     job.crowdedOut = true;
   }
@@ -74,7 +75,7 @@ public final class CrowdedWindows {
    * About as many of them as were given up will be left, but a night that runs a few seconds off
    * its plan can leave others.
    */
-  public static List<String> contested(List<Job> jobs) {
+  public static List<String> contested(List<PlanningJob> jobs) {
     RangeSet<Double> crowdedS = TreeRangeSet.create();
     jobs.stream()
         .filter(job -> job.late && job.crowdedOut)
@@ -89,14 +90,17 @@ public final class CrowdedWindows {
         .toList();
   }
 
-  private static Range<Double> spanS(Job job) {
+  private static Range<Double> spanS(PlanningJob job) {
     return Range.closed(Math.min(job.releaseS(), job.closesS), job.closesS);
   }
 
   /** A job that was given up for a host or a rack that it does not use has helped no one. */
-  private static void retry(List<Job> givenUp, List<Job> candidates, Supplier<List<Job>> rehearse) {
-    Set<Job> chosen = Set.copyOf(givenUp);
-    for (Job job :
+  private static void retry(
+      List<PlanningJob> givenUp,
+      List<PlanningJob> candidates,
+      Supplier<List<PlanningJob>> rehearse) {
+    Set<PlanningJob> chosen = Set.copyOf(givenUp);
+    for (PlanningJob job :
         candidates.reversed().stream().filter(chosen::contains).limit(MOST_RETRIED).toList()) {
       job.obstacle = null;
       job.late = false;
@@ -108,7 +112,7 @@ public final class CrowdedWindows {
   }
 
   /** Whether the one job was being copied, by right, while the late one waited. */
-  private static boolean canYield(Job job, Job late) {
+  private static boolean canYield(PlanningJob job, PlanningJob late) {
     return job.equals(late)
         || (job.obstacle == null
             && !job.urgent()

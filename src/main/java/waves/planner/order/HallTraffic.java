@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ObjDoubleConsumer;
 import java.util.function.Predicate;
-import waves.planner.cost.Job;
+import waves.planner.cost.PlanningJob;
 import waves.planner.graph.Graph;
 import waves.planner.links.LinkRates;
 import waves.planner.links.Topology;
@@ -166,7 +166,7 @@ public final class HallTraffic {
   }
 
   /** The job's VMs are now in the hall that it goes to. */
-  public void move(Job job) {
+  public void move(PlanningJob job) {
     job.moves.forEach(move -> move(move.node, job.hall));
   }
 

@@ -15,10 +15,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.Supplier;
-import waves.planner.cost.Job;
-import waves.planner.cost.Job.PlannedMove;
 import waves.planner.cost.Load;
 import waves.planner.cost.PlannedLinks;
+import waves.planner.cost.PlanningJob;
+import waves.planner.cost.PlanningJob.PlannedMove;
 import waves.planner.graph.Arrangement;
 import waves.planner.graph.Clustering;
 import waves.planner.graph.Graph;
@@ -41,7 +41,7 @@ public final class Ordering {
   /** A published order holds until it adds this share of the room in chatter, as a mean. */
   private static final double MOST_EXTRA_CHATTER = 0.05;
 
-  private static final Comparator<Job> MOST_URGENT_FIRST =
+  private static final Comparator<PlanningJob> MOST_URGENT_FIRST =
       (one, other) ->
           ComparisonChain.start()
               .compareTrueFirst(one.split, other.split)
@@ -60,7 +60,7 @@ public final class Ordering {
   private final int[] jobOf;
   private final Graph.Builder builder;
 
-  private Ordering(Traffic traffic, String hall, List<Job> urgent, List<Job> free) {
+  private Ordering(Traffic traffic, String hall, List<PlanningJob> urgent, List<PlanningJob> free) {
     this.traffic = traffic;
     this.hall = hall;
     behind = traffic.isIn(hall);
@@ -77,7 +77,7 @@ public final class Ordering {
   }
 
   /** The jobs that are ordered together, each list in their present order. */
-  public static Collection<List<Job>> batches(List<Job> jobs) {
+  public static Collection<List<PlanningJob>> batches(List<PlanningJob> jobs) {
     return jobs.stream()
         .collect(
             groupingBy(
@@ -90,19 +90,19 @@ public final class Ordering {
   }
 
   /** Gives each job a cluster, and returns each batch in the order that its traffic asks for. */
-  public static List<List<Job>> arrange(
-      List<Job> jobs, Traffic traffic, PlannedLinks links, SideWork side) {
-    List<Job> urgent = jobs.stream().filter(Job::urgent).toList();
-    List<List<Job>> orders = new ArrayList<>();
+  public static List<List<PlanningJob>> arrange(
+      List<PlanningJob> jobs, Traffic traffic, PlannedLinks links, SideWork side) {
+    List<PlanningJob> urgent = jobs.stream().filter(PlanningJob::urgent).toList();
+    List<List<PlanningJob>> orders = new ArrayList<>();
     int clusters = 0;
-    for (List<Job> batch : batches(jobs)) {
+    for (List<PlanningJob> batch : batches(jobs)) {
       boolean local = batch.stream().allMatch(job -> job.halls.size() == 1 && job.pair().isLocal());
       orders.add(
           local
               ? hostsInTurn(batch)
               : byTraffic(
                   batch, urgent, traffic, links.workingBytesPerS(batch.getFirst().pair()), side));
-      for (Job job : batch) {
+      for (PlanningJob job : batch) {
         job.cluster += clusters;
       }
       clusters += batch.size();
@@ -111,10 +111,10 @@ public final class Ordering {
   }
 
   /** Moves within a hall cause no chatter. Each host sends its largest first, and none waits. */
-  private static List<Job> hostsInTurn(List<Job> jobs) {
+  private static List<PlanningJob> hostsInTurn(List<PlanningJob> jobs) {
     Map<String, Double> busyS = new HashMap<>();
     int cluster = 0;
-    for (Job job :
+    for (PlanningJob job :
         jobs.stream().sorted(MOST_URGENT_FIRST.thenComparingDouble(each -> -each.bytes)).toList()) {
       job.cluster = cluster++;
       job.startS =
@@ -127,11 +127,11 @@ public final class Ordering {
    * Gives each job an end, once it has a hall, and returns them all by their ends. A batch's moves
    * to each of its halls are spread over the same time.
    */
-  public static List<Job> byEnd(List<List<Job>> batches, PlannedLinks links) {
-    List<Job> all = new ArrayList<>();
-    for (List<Job> batch : batches) {
-      Map<HallPair, List<Job>> byPair =
-          batch.stream().collect(groupingBy(Job::pair, LinkedHashMap::new, toList()));
+  public static List<PlanningJob> byEnd(List<List<PlanningJob>> batches, PlannedLinks links) {
+    List<PlanningJob> all = new ArrayList<>();
+    for (List<PlanningJob> batch : batches) {
+      Map<HallPair, List<PlanningJob>> byPair =
+          batch.stream().collect(groupingBy(PlanningJob::pair, LinkedHashMap::new, toList()));
       Map<HallPair, Double> bytes = new LinkedHashMap<>();
       batch.forEach(job -> bytes.merge(job.pair(), job.bytes, Double::sum));
       double linksS = links.rehearsed(Map.of(), bytes.keySet()).timeS(bytes);
@@ -146,10 +146,10 @@ public final class Ordering {
   }
 
   /** How long the busiest of their hosts and racks needs. */
-  private static double sourcesS(List<Job> jobs) {
+  private static double sourcesS(List<PlanningJob> jobs) {
     var load = new Load();
     double longestS = 0;
-    for (Job job : jobs) {
+    for (PlanningJob job : jobs) {
       PlannedMove move = job.moves.getFirst();
       load.add(move.ports, move.bytes);
       longestS = Math.max(longestS, load.longestS(move.ports));
@@ -157,13 +157,18 @@ public final class Ordering {
     return longestS;
   }
 
-  private static List<Job> byTraffic(
-      List<Job> jobs, List<Job> urgent, Traffic traffic, double roomBytesPerS, SideWork side) {
-    List<Job> order =
-        new ArrayList<>(jobs.stream().filter(Job::urgent).sorted(MOST_URGENT_FIRST).toList());
-    List<Job> free = jobs.stream().filter(job -> !job.urgent()).toList();
+  private static List<PlanningJob> byTraffic(
+      List<PlanningJob> jobs,
+      List<PlanningJob> urgent,
+      Traffic traffic,
+      double roomBytesPerS,
+      SideWork side) {
+    List<PlanningJob> order =
+        new ArrayList<>(
+            jobs.stream().filter(PlanningJob::urgent).sorted(MOST_URGENT_FIRST).toList());
+    List<PlanningJob> free = jobs.stream().filter(job -> !job.urgent()).toList();
     Graph graph = new Ordering(traffic, jobs.getFirst().pair().from(), urgent, free).graph();
-    double bytes = free.stream().mapToDouble(Job::sizeBytes).sum();
+    double bytes = free.stream().mapToDouble(PlanningJob::sizeBytes).sum();
     int vms = free.stream().mapToInt(job -> job.moves.size()).sum();
     double mostBytes = bytes * Math.min(0.5, (double) CLUSTER_VMS / Math.max(1, vms));
     Supplier<Partition> clustering = side.start(() -> Clustering.of(graph, mostBytes));
@@ -172,28 +177,28 @@ public final class Ordering {
     for (int i = 0; i < order.size(); i++) {
       order.get(i).cluster = clusters.count() + i;
     }
-    List<Job> arranged = new ArrayList<>();
+    List<PlanningJob> arranged = new ArrayList<>();
     for (int node : best) {
-      Job job = free.get(node);
+      PlanningJob job = free.get(node);
       job.cluster = clusters.of(node);
       arranged.add(job);
     }
-    List<Job> published = asPublished(arranged);
+    List<PlanningJob> published = asPublished(arranged);
     double mostExtra = MOST_EXTRA_CHATTER * roomBytesPerS * bytes;
     boolean holds = cost(graph, free, published) - Arrangement.cost(graph, best) <= mostExtra;
     order.addAll(holds ? published : arranged);
     return order;
   }
 
-  private static double cost(Graph graph, List<Job> byNode, List<Job> order) {
-    Map<Job, Integer> nodes = new HashMap<>();
+  private static double cost(Graph graph, List<PlanningJob> byNode, List<PlanningJob> order) {
+    Map<PlanningJob, Integer> nodes = new HashMap<>();
     byNode.forEach(job -> nodes.put(job, nodes.size()));
     return Arrangement.cost(graph, order.stream().map(nodes::get).mapToInt(node -> node).toArray());
   }
 
-  private static List<Job> withEnds(List<Job> order, double roomBytesPerS) {
+  private static List<PlanningJob> withEnds(List<PlanningJob> order, double roomBytesPerS) {
     double sent = 0;
-    for (Job job : order) {
+    for (PlanningJob job : order) {
       sent += job.bytes;
       job.endS = sent / roomBytesPerS;
     }
@@ -201,12 +206,12 @@ public final class Ordering {
   }
 
   /** A job that the published plan lacks follows the one that it follows in the arrangement. */
-  private static List<Job> asPublished(List<Job> arranged) {
+  private static List<PlanningJob> asPublished(List<PlanningJob> arranged) {
     double atS = Double.POSITIVE_INFINITY;
-    for (Job job : arranged.reversed()) {
+    for (PlanningJob job : arranged.reversed()) {
       atS = job.publishedS().orElse(atS);
     }
-    for (Job job : arranged) {
+    for (PlanningJob job : arranged) {
       atS = job.publishedS().orElse(atS);
       job.endS = atS;
     }
@@ -217,16 +222,16 @@ public final class Ordering {
    * The nearest order that keeps the windows. It is laid from the end of the night: each place goes
    * to the latest job that may end so late, or else to the one whose window closes last.
    */
-  private static List<Job> withinWindows(List<Job> byEnd, double roomBytesPerS) {
+  private static List<PlanningJob> withinWindows(List<PlanningJob> byEnd, double roomBytesPerS) {
     var waiting =
         new ArrayDeque<>(
             byEnd.stream().sorted(Comparator.comparingDouble(job -> -aimS(job))).toList());
     var allowed =
-        new PriorityQueue<Job>(
-            Comparator.<Job>comparingDouble(job -> Math.max(job.endS, job.opensS))
+        new PriorityQueue<PlanningJob>(
+            Comparator.<PlanningJob>comparingDouble(job -> Math.max(job.endS, job.opensS))
                 .thenComparingDouble(job -> job.endS)
                 .reversed());
-    List<Job> laid = new ArrayList<>();
+    List<PlanningJob> laid = new ArrayList<>();
     double atS = byEnd.isEmpty() ? 0 : byEnd.getLast().endS;
     while (laid.size() < byEnd.size()) {
       double latestS = allowed.isEmpty() ? Math.min(atS, aimS(waiting.element())) : atS;
@@ -240,21 +245,21 @@ public final class Ordering {
   }
 
   /** The latest end that leaves a part of its window in hand. */
-  public static double aimS(Job job) {
+  public static double aimS(PlanningJob job) {
     return Double.isInfinite(job.closesS)
         ? job.closesS
         : job.closesS - WINDOW_IN_HAND * Math.max(0, job.closesS - Math.max(0, job.opensS));
   }
 
-  public static List<Job> earliestCloseFirst(List<Job> jobs) {
+  public static List<PlanningJob> earliestCloseFirst(List<PlanningJob> jobs) {
     return jobs.stream()
         .sorted(
-            Comparator.<Job, Boolean>comparing(job -> !job.split)
+            Comparator.<PlanningJob, Boolean>comparing(job -> !job.split)
                 .thenComparingDouble(job -> job.closesS))
         .toList();
   }
 
-  public static List<Job> sortedByStart(List<Job> jobs) {
+  public static List<PlanningJob> sortedByStart(List<PlanningJob> jobs) {
     return jobs.stream().sorted(MOST_URGENT_FIRST.thenComparingDouble(job -> job.startS)).toList();
   }
 

@@ -8,10 +8,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
-import waves.planner.cost.Job;
-import waves.planner.cost.Job.PlannedMove;
 import waves.planner.cost.PlannedLinks;
-import waves.planner.cost.Resource;
+import waves.planner.cost.PlanningJob;
+import waves.planner.cost.PlanningJob.PlannedMove;
+import waves.planner.cost.SharedResource;
 import waves.site.SwitchWindow;
 
 /**
@@ -26,14 +26,14 @@ public final class SharedWindows {
   private SharedWindows() {}
 
   /**
-   * Sets each job's {@link Job#aheadS}.
+   * Sets each job's {@link PlanningJob#aheadS}.
    *
    * @param stretch how many times as long as predicted each copy is taken to need
    */
-  public static void stagger(List<Job> jobs, PlannedLinks links, double stretch) {
+  public static void stagger(List<PlanningJob> jobs, PlannedLinks links, double stretch) {
     jobs.forEach(job -> job.aheadS = 0);
     Map<Record, Double> freeUntilS = new HashMap<>();
-    for (Job job : lastFirst(jobs)) {
+    for (PlanningJob job : lastFirst(jobs)) {
       Map<Record, Double> busyS = busyS(job, links);
       double endS = Ordering.aimS(job);
       double startS = endS - job.timeS;
@@ -52,7 +52,7 @@ public final class SharedWindows {
    * only the slack of the last of them, and one that was begun sooner has none. Nor has one in
    * whose slack a group is split, since that group may take all the rate.
    */
-  public static ToDoubleFunction<Job> pressingS(List<Job> jobs) {
+  public static ToDoubleFunction<PlanningJob> pressingS(List<PlanningJob> jobs) {
     Map<SwitchWindow, Double> lastEndsS = new HashMap<>();
     jobs.stream()
         .filter(job -> Double.isFinite(job.closesS) && !job.staged && !job.late)
@@ -74,7 +74,7 @@ public final class SharedWindows {
                 job.closesS - PRESSING_TIMES * job.timeS);
   }
 
-  private static List<Job> lastFirst(List<Job> jobs) {
+  private static List<PlanningJob> lastFirst(List<PlanningJob> jobs) {
     return jobs.stream()
         .filter(job -> job.obstacle == null && !job.staged)
         .filter(job -> job.opensS > 0 && Double.isFinite(job.closesS))
@@ -86,15 +86,16 @@ public final class SharedWindows {
   }
 
   /**
-   * How long the job would keep each {@link Resource} busy, and the paths of its {@link HallPair}.
+   * How long the job would keep each {@link SharedResource} busy, and the paths of its {@link
+   * HallPair}.
    */
-  private static Map<Record, Double> busyS(Job job, PlannedLinks links) {
+  private static Map<Record, Double> busyS(PlanningJob job, PlannedLinks links) {
     Map<Record, Double> busyS = new HashMap<>();
     for (PlannedMove move : job.moves) {
       double bytes = move.leftShare * move.bytes;
       busyS.merge(job.pair(), bytes / links.workingBytesPerS(job.pair()), Double::sum);
       for (int i = 0; i < move.ports.size(); i++) {
-        Resource port = move.ports.resource(i);
+        SharedResource port = move.ports.resource(i);
         busyS.merge(port, bytes * move.ports.cost(i) / port.perS(), Double::sum);
       }
     }

@@ -12,9 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
-import waves.planner.cost.Job;
-import waves.planner.cost.Job.PlannedMove;
 import waves.planner.cost.PlannedLinks;
+import waves.planner.cost.PlanningJob;
+import waves.planner.cost.PlanningJob.PlannedMove;
 import waves.planner.cost.Predictor;
 import waves.planner.links.Traffic;
 import waves.planner.work.Obstacle;
@@ -47,15 +47,15 @@ public final class Stranding {
 
   /** Sets which of the jobs lead, and which follow them. They must have been predicted. */
   public static void find(
-      List<Job> jobs, Traffic traffic, PlannedLinks links, Predictor predictor) {
-    List<Job> movable = jobs.stream().filter(Stranding::crosses).toList();
+      List<PlanningJob> jobs, Traffic traffic, PlannedLinks links, Predictor predictor) {
+    List<PlanningJob> movable = jobs.stream().filter(Stranding::crosses).toList();
     var end = new HallTraffic(traffic);
-    Map<String, Job> byVm = new HashMap<>();
-    for (Job job : movable) {
+    Map<String, PlanningJob> byVm = new HashMap<>();
+    for (PlanningJob job : movable) {
       end.move(job);
       job.moves.forEach(move -> byVm.put(move.vm.name(), job));
     }
-    for (Job job : movable) {
+    for (PlanningJob job : movable) {
       HallPair halls = job.pair();
       Map<String, String> stays = new LinkedHashMap<>();
       job.moves.forEach(move -> stays.put(move.vm.name(), move.from.hall()));
@@ -67,12 +67,12 @@ public final class Stranding {
               && (predictor.under(job, chatter).obstacle() != null
                   || !canBeInTime(job, chatter, end.on(halls), predictor));
     }
-    for (Job leader : movable.stream().filter(job -> job.leads).toList()) {
+    for (PlanningJob leader : movable.stream().filter(job -> job.leads).toList()) {
       for (PlannedMove move : leader.moves) {
         end.forEachPeer(
             move.vm.name(),
             (peer, _) -> {
-              if (byVm.get(peer) instanceof Job job && canWait(job, leader)) {
+              if (byVm.get(peer) instanceof PlanningJob job && canWait(job, leader)) {
                 job.follows.add(leader);
               }
             });
@@ -81,7 +81,8 @@ public final class Stranding {
   }
 
   /** Sets how much sooner the job must begin for that. */
-  private static boolean canBeInTime(Job job, double chatter, double others, Predictor predictor) {
+  private static boolean canBeInTime(
+      PlanningJob job, double chatter, double others, Predictor predictor) {
     if (Double.isInfinite(job.closesS)) {
       return true;
     }
@@ -98,7 +99,7 @@ public final class Stranding {
     return early;
   }
 
-  private static boolean canWait(Job job, Job leader) {
+  private static boolean canWait(PlanningJob job, PlanningJob leader) {
     return !job.urgent()
         && job.drainPriority <= leader.drainPriority
         && job.heldUntilS >= leader.heldUntilS
@@ -107,11 +108,12 @@ public final class Stranding {
   }
 
   /** The jobs whose own traffic is heavy enough to strand another, or to be stranded by. */
-  public static Set<Job> talkers(List<Job> jobs, Traffic traffic, PlannedLinks links) {
+  public static Set<PlanningJob> talkers(
+      List<PlanningJob> jobs, Traffic traffic, PlannedLinks links) {
     var now = new HallTraffic(traffic);
     Map<HallPair, Double> rooms = new HashMap<>();
-    Set<Job> talkers = new HashSet<>();
-    for (Job job : jobs) {
+    Set<PlanningJob> talkers = new HashSet<>();
+    for (PlanningJob job : jobs) {
       var own = new DoubleSummaryStatistics();
       job.moves.forEach(move -> now.forEachPeer(move.vm.name(), (_, rate) -> own.accept(rate)));
       if (crosses(job)
@@ -128,13 +130,13 @@ public final class Stranding {
    * where two strand each other. Returns whether there were any.
    */
   public static boolean promote(
-      List<Job> jobs, Set<Job> talkers, Traffic traffic, Predictor predictor) {
+      List<PlanningJob> jobs, Set<PlanningJob> talkers, Traffic traffic, Predictor predictor) {
     var now = new HallTraffic(traffic);
-    List<Job> left = byEnd(jobs);
+    List<PlanningJob> left = byEnd(jobs);
     for (int before = 0; before != left.size(); ) {
       before = left.size();
-      List<Job> waiting = new ArrayList<>();
-      for (Job job : left) {
+      List<PlanningJob> waiting = new ArrayList<>();
+      for (PlanningJob job : left) {
         double rise = job.staged && !job.split ? now.riseWithOthers(job.vms(), job.pair()) : 0;
         if (talkers.contains(job)
             && !job.leads
@@ -155,15 +157,15 @@ public final class Stranding {
    * night would otherwise begin them out of turn. Windows settle their own order.
    */
   public static void keepTurns(
-      List<Job> jobs, Set<Job> talkers, Traffic traffic, Predictor predictor) {
-    List<Job> byEnd = byEnd(jobs).stream().filter(talkers::contains).toList();
+      List<PlanningJob> jobs, Set<PlanningJob> talkers, Traffic traffic, Predictor predictor) {
+    List<PlanningJob> byEnd = byEnd(jobs).stream().filter(talkers::contains).toList();
     var now = new HallTraffic(traffic);
-    for (Job job : byEnd) {
-      ToDoubleFunction<Job> rise =
+    for (PlanningJob job : byEnd) {
+      ToDoubleFunction<PlanningJob> rise =
           other ->
               now.changeIfMoved(
                   Maps.toMap(Lists.transform(other.vms(), Vm::name), _ -> other.hall), job.pair());
-      List<Job> later =
+      List<PlanningJob> later =
           byEnd.stream()
               .filter(other ->
                   other.startS >= job.startS
@@ -173,7 +175,7 @@ public final class Stranding {
               .toList();
       double chatter = job.underBytesPerS + later.stream().mapToDouble(rise).sum();
       if (!later.isEmpty() && predictor.under(job, chatter).obstacle() != null) {
-        for (Job other : later) {
+        for (PlanningJob other : later) {
           if (canWait(other, job) && job.opensS <= 0 && Double.isInfinite(other.closesS)) {
             other.follows.add(job);
             job.followed = true;
@@ -184,20 +186,20 @@ public final class Stranding {
     }
   }
 
-  private static List<Job> byEnd(List<Job> jobs) {
+  private static List<PlanningJob> byEnd(List<PlanningJob> jobs) {
     return jobs.stream()
         .filter(Stranding::crosses)
         .sorted(Comparator.comparingDouble(job -> job.endS))
         .toList();
   }
 
-  private static boolean crosses(Job job) {
+  private static boolean crosses(PlanningJob job) {
     return job.obstacle == null && !job.pair().isLocal();
   }
 
   /** After a rehearsal, blocks the jobs that it strands all the same. */
-  public static void block(List<Job> order, Predictor predictor) {
-    for (Job job : order) {
+  public static void block(List<PlanningJob> order, Predictor predictor) {
+    for (PlanningJob job : order) {
       if (job.leads
           && job.obstacle == null
           && predictor.under(job, job.underBytesPerS).obstacle() instanceof Obstacle obstacle) {

@@ -1,7 +1,7 @@
 package waves.planner.order;
 
 import org.jspecify.annotations.Nullable;
-import waves.planner.cost.Job;
+import waves.planner.cost.PlanningJob;
 import waves.planner.work.Obstacle;
 import waves.site.SwitchWindow;
 
@@ -45,7 +45,7 @@ public final class WindowMisses {
         null);
   }
 
-  static Obstacle crowdedOut(Job job) {
+  static Obstacle crowdedOut(PlanningJob job) {
     return missed(
         job.window,
         "is forecast to be too short for it behind the moves that come first, though it will be"

@@ -1,6 +1,6 @@
 package waves.planner.placement;
 
-import waves.planner.cost.Job.PlannedMove;
+import waves.planner.cost.PlanningJob.PlannedMove;
 import waves.site.Site;
 
 /** How long each destination host and rack is busy with the VMs that have been placed so far. */

@@ -17,9 +17,9 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import waves.planner.cost.Feasibility;
-import waves.planner.cost.Job;
-import waves.planner.cost.Job.PlannedMove;
 import waves.planner.cost.PlannedLinks;
+import waves.planner.cost.PlanningJob;
+import waves.planner.cost.PlanningJob.PlannedMove;
 import waves.planner.cost.Predictor;
 import waves.planner.graph.Graph;
 import waves.planner.links.LinkRates;
@@ -60,7 +60,8 @@ public final class HallChoice {
   }
 
   /** Leaves a job the halls that it crosses to most easily, and plans it for the widest of them. */
-  public static void narrow(Job job, Destinations book, PlannedLinks links, Predictor predictor) {
+  public static void narrow(
+      PlanningJob job, Destinations book, PlannedLinks links, Predictor predictor) {
     if (job.halls.size() == 1) {
       return;
     }
@@ -89,20 +90,20 @@ public final class HallChoice {
 
   /** {@code book} has only the destinations of the moves in flight. */
   public static void choose(
-      List<List<Job>> batches, Traffic traffic, Destinations book, PlannedLinks links) {
-    List<Job> jobs = batches.stream().flatMap(List::stream).toList();
+      List<List<PlanningJob>> batches, Traffic traffic, Destinations book, PlannedLinks links) {
+    List<PlanningJob> jobs = batches.stream().flatMap(List::stream).toList();
     if (jobs.stream().anyMatch(job -> job.halls.size() > 1)) {
       new HallChoice(traffic).choose(jobs, book, links);
     }
   }
 
-  private void choose(List<Job> all, Destinations book, PlannedLinks links) {
+  private void choose(List<PlanningJob> all, Destinations book, PlannedLinks links) {
     all.stream().filter(job -> job.reserved).forEach(this::note);
-    List<Job> jobs = all.stream().filter(job -> !job.reserved).toList();
+    List<PlanningJob> jobs = all.stream().filter(job -> !job.reserved).toList();
     double vcpus = jobs.stream().flatMap(job -> job.vms().stream()).mapToDouble(Vm::vcpus).sum();
     double bytesPerVcpu = sizeBytes(jobs) / vcpus;
     Set<HallPair> pairs = new HashSet<>();
-    Map<Demand, List<Job>> byDemand =
+    Map<Demand, List<PlanningJob>> byDemand =
         jobs.stream().collect(groupingBy(Demand::of, LinkedHashMap::new, toList()));
     for (Demand demand : byDemand.keySet()) {
       List<HallPair> own =
@@ -160,17 +161,17 @@ public final class HallChoice {
     }
   }
 
-  private void deal(List<Job> order, ToDoubleFunction<String> share) {
+  private void deal(List<PlanningJob> order, ToDoubleFunction<String> share) {
     double allBytes = sizeBytes(order);
     double overBytes = allBytes * Math.max(MOST_OVER_SHARE, (double) MOST_OVER_JOBS / order.size());
     double aheadBytes = Math.max(overBytes, MOST_AHEAD_SHARE * allBytes);
     Map<String, Double> given = new HashMap<>();
-    Deque<List<Job>> clusters =
+    Deque<List<PlanningJob>> clusters =
         new ArrayDeque<>(
             order.stream()
                 .collect(groupingBy(job -> job.cluster, LinkedHashMap::new, toList()))
                 .values());
-    while (clusters.poll() instanceof List<Job> cluster) {
+    while (clusters.poll() instanceof List<PlanningJob> cluster) {
       double bytes = sizeBytes(cluster);
       double dealtBytes = bytes + given.values().stream().mapToDouble(Double::doubleValue).sum();
       ToDoubleFunction<String> lead =
@@ -196,7 +197,7 @@ public final class HallChoice {
         continue;
       }
       given.merge(hall, bytes, Double::sum);
-      for (Job job : cluster) {
+      for (PlanningJob job : cluster) {
         job.hall = hall;
         note(job);
       }
@@ -204,10 +205,10 @@ public final class HallChoice {
   }
 
   /** By hall, what the jobs say to the VMs that will end there. An app's label only breaks ties. */
-  private Map<String, Double> pulls(List<Job> jobs) {
+  private Map<String, Double> pulls(List<PlanningJob> jobs) {
     Map<String, Double> pulls = new HashMap<>();
     Graph graph = traffic.graph();
-    for (Job job : jobs) {
+    for (PlanningJob job : jobs) {
       for (PlannedMove move : job.moves) {
         for (int edge = graph.firstEdge(move.node); edge < graph.firstEdge(move.node + 1); edge++) {
           pulls.merge(
@@ -221,7 +222,7 @@ public final class HallChoice {
     return pulls;
   }
 
-  private void note(Job job) {
+  private void note(PlanningJob job) {
     freeBytes.computeIfPresent(job.hall, (_, bytes) -> bytes - job.sizeBytes());
     for (PlannedMove move : job.moves) {
       hallOf[move.node] = Math.max(0, traffic.halls().indexOf(job.hall));
@@ -233,7 +234,7 @@ public final class HallChoice {
     return freeBytes.getOrDefault(hall, 0.0);
   }
 
-  private static double sizeBytes(List<Job> jobs) {
-    return jobs.stream().mapToDouble(Job::sizeBytes).sum();
+  private static double sizeBytes(List<PlanningJob> jobs) {
+    return jobs.stream().mapToDouble(PlanningJob::sizeBytes).sum();
   }
 }

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToDoubleFunction;
-import waves.planner.cost.Job;
+import waves.planner.cost.PlanningJob;
 import waves.planner.graph.LinearProgram;
 import waves.planner.links.LinkRates;
 import waves.planner.links.PathFlows;
@@ -23,7 +23,7 @@ public final class HallShares {
 
   /** Memory in one hall that may go to any of these. */
   public record Demand(String from, List<String> halls) {
-    public static Demand of(Job job) {
+    public static Demand of(PlanningJob job) {
       return new Demand(job.pair().from(), job.halls);
     }
   }

@@ -224,7 +224,7 @@ public final class HostCapacity {
       bytes += coming.roomBytes();
       cpus += coming.vcpus();
     }
-    return Math.max(0, bytes) / vm.memoryBytes()
+    return Math.max(0, bytes) / Math.max(vm.memoryBytes(), vm.roomBytes())
         + Math.max(0, cpus) / Math.max(1, vm.vcpus())
         + diskLack(vm, freedDiskBytes)
         + dedicatedLack(vm, leaving, coming)

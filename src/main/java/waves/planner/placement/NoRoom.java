@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import waves.planner.cost.Backlog;
 import waves.planner.cost.Impediments;
-import waves.planner.cost.Job;
+import waves.planner.cost.PlanningJob;
 import waves.planner.work.Obstacle;
 import waves.site.Constraint;
 import waves.site.Host;
@@ -65,7 +65,7 @@ public final class NoRoom {
         Multimaps.index(Iterables.filter(backlog.site().vms(), Vm::takesNoRoom), Vm::spreadGroup);
   }
 
-  public Obstacle obstacle(Job job, Vm misfit) {
+  public Obstacle obstacle(PlanningJob job, Vm misfit) {
     String hall = job.hall;
     for (Host host : failing) {
       Obstacle fault = backlog.impediments().closing(host.name());
@@ -143,16 +143,16 @@ public final class NoRoom {
                 .map(rule -> "is ruled out by " + rule.words(misfit))
                 .orElse(
                     "has no room for its %s and %.0f vCPUs"
-                        .formatted(Units.size(misfit.memoryBytes()), Math.ceil(misfit.vcpus())));
+                        .formatted(Units.size(misfit.roomBytes()), Math.ceil(misfit.vcpus())));
     return "its target, %s, %s; send the VM elsewhere with `waves move --to`, or cancel its move"
         .formatted(target.words(), why);
   }
 
-  private String reason(Job job, Vm misfit, String hall) {
+  private String reason(PlanningJob job, Vm misfit, String hall) {
     List<HostCapacity> capacities = book.hall(hall);
     String who = misfit.name() + (job.declared ? " of group " + job.name : "");
     String size =
-        "%s and %.0f vCPUs".formatted(Units.size(misfit.memoryBytes()), Math.ceil(misfit.vcpus()));
+        "%s and %.0f vCPUs".formatted(Units.size(misfit.roomBytes()), Math.ceil(misfit.vcpus()));
     if (misfit.disks().localBytes() > 0) {
       size +=
           ", with %s of local disks beside any that are set aside"
@@ -214,7 +214,7 @@ public final class NoRoom {
   }
 
   private boolean couldHold(Host host, Vm vm) {
-    return host.memoryBytes() >= vm.memoryBytes()
+    return host.memoryBytes() >= vm.roomBytes()
         && host.disks().spaceBytes() >= (double) vm.disks().localBytes()
         && host.mostVcpus() >= book.leastCores(vm)
         && host.dedicated().lack(vm.rules().dedicated()) == 0
@@ -243,7 +243,7 @@ public final class NoRoom {
             .toList());
   }
 
-  private static long spreadMembers(Job job, Vm vm) {
+  private static long spreadMembers(PlanningJob job, Vm vm) {
     return job.moves.stream()
         .filter(move -> move.vm.spreadGroup().equals(vm.spreadGroup()))
         .count();

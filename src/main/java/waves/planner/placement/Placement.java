@@ -20,8 +20,8 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import waves.planner.cost.Backlog;
-import waves.planner.cost.Job;
-import waves.planner.cost.Job.PlannedMove;
+import waves.planner.cost.PlanningJob;
+import waves.planner.cost.PlanningJob.PlannedMove;
 import waves.site.Host;
 import waves.site.Vm;
 
@@ -30,7 +30,7 @@ import waves.site.Vm;
  * each among a few hosts that fit it, by how fast the host is, how busy it and its rack are, and
  * how full it is. Where racks are thin, it first looks in the one that the {@link RackBalancer}
  * gave it. Hosts so fill evenly, {@link Repacker} finds room for the last few, and {@link
- * SlowHosts} has the last word.
+ * SlowHostSwaps} has the last word.
  */
 public final class Placement {
   private static final int CANDIDATES = 12;
@@ -54,7 +54,12 @@ public final class Placement {
   private static final long TRIALS_PER_VM = 4_000;
 
   private record Item(
-      Job job, PlannedMove move, long options, boolean bound, boolean choosy, double size) {}
+      PlanningJob job,
+      PlannedMove move,
+      long options,
+      boolean bound,
+      boolean choosy,
+      double size) {}
 
   private final Destinations book;
   private final String hallName;
@@ -78,7 +83,7 @@ public final class Placement {
   private int cursor;
   private boolean allotted;
 
-  private Placement(Backlog backlog, Destinations book, String hallName, List<Job> jobs) {
+  private Placement(Backlog backlog, Destinations book, String hallName, List<PlanningJob> jobs) {
     this.book = book;
     this.hallName = hallName;
     hall = new ArrayList<>(book.hall(hallName));
@@ -114,10 +119,11 @@ public final class Placement {
    *
    * @return for the other jobs, the VM that found none
    */
-  public static Map<Job, Vm> place(Backlog backlog, Destinations book, List<Job> byEnd) {
-    BiFunction<String, List<Job>, Map<Job, Vm>> inHall =
+  public static Map<PlanningJob, Vm> place(
+      Backlog backlog, Destinations book, List<PlanningJob> byEnd) {
+    BiFunction<String, List<PlanningJob>, Map<PlanningJob, Vm>> inHall =
         (hall, jobs) -> place(backlog, book, hall, jobs);
-    Map<Job, Vm> homeless = inSomeHall(byEnd, inHall);
+    Map<PlanningJob, Vm> homeless = inSomeHall(byEnd, inHall);
     if (otherHallsMayHelp(book, byEnd, homeless.keySet())) {
       homeless = homelessFirst(book, byEnd, homeless, inHall);
     }
@@ -127,9 +133,10 @@ public final class Placement {
   }
 
   /** Places all but those that fit nowhere even alone, if a search finds a way. */
-  private static Map<Job, Vm> searched(Destinations book, List<Job> all, Map<Job, Vm> homeless) {
+  private static Map<PlanningJob, Vm> searched(
+      Destinations book, List<PlanningJob> all, Map<PlanningJob, Vm> homeless) {
     Runnable restore = takeBack(book, all);
-    Map<Job, Vm> hopeless = new LinkedHashMap<>(homeless);
+    Map<PlanningJob, Vm> hopeless = new LinkedHashMap<>(homeless);
     hopeless.keySet().removeIf(job -> PlacementSearch.mayFit(book, job));
     if (hopeless.size() < homeless.size()
         && PlacementSearch.place(
@@ -140,9 +147,10 @@ public final class Placement {
     return homeless;
   }
 
-  private static boolean otherHallsMayHelp(Destinations book, List<Job> all, Set<Job> homeless) {
+  private static boolean otherHallsMayHelp(
+      Destinations book, List<PlanningJob> all, Set<PlanningJob> homeless) {
     return !homeless.isEmpty()
-        && homeless.stream().mapToDouble(Job::sizeBytes).min().orElseThrow()
+        && homeless.stream().mapToDouble(PlanningJob::sizeBytes).min().orElseThrow()
             < all.stream()
                 .filter(job -> job.halls.size() > 1)
                 .flatMap(job -> job.halls.stream())
@@ -155,20 +163,20 @@ public final class Placement {
    * Others may have taken the only hall that suits a job. So the jobs that were left out choose
    * first, and then again those that this leaves out. That stands only if no VM loses by it.
    */
-  private static Map<Job, Vm> homelessFirst(
+  private static Map<PlanningJob, Vm> homelessFirst(
       Destinations book,
-      List<Job> all,
-      Map<Job, Vm> homeless,
-      BiFunction<String, List<Job>, Map<Job, Vm>> inHall) {
-    Map<Job, Vm> best = homeless;
+      List<PlanningJob> all,
+      Map<PlanningJob, Vm> homeless,
+      BiFunction<String, List<PlanningJob>, Map<PlanningJob, Vm>> inHall) {
+    Map<PlanningJob, Vm> best = homeless;
     Runnable restoreBest = takeBack(book, all);
-    Map<Job, Integer> ranks = new HashMap<>();
-    Map<Job, Vm> left = homeless;
+    Map<PlanningJob, Integer> ranks = new HashMap<>();
+    Map<PlanningJob, Vm> left = homeless;
     for (int round = 1; round <= MOST_REDEALS && !best.isEmpty(); round++) {
-      for (Job job : left.keySet()) {
+      for (PlanningJob job : left.keySet()) {
         ranks.put(job, -round);
       }
-      Map<Job, Vm> now = new LinkedHashMap<>();
+      Map<PlanningJob, Vm> now = new LinkedHashMap<>();
       all.stream()
           .collect(
               groupingBy(
@@ -188,7 +196,7 @@ public final class Placement {
     return best;
   }
 
-  private static boolean isPlain(Job job) {
+  private static boolean isPlain(PlanningJob job) {
     return job.halls.size() > 1
         && job.vms().stream()
             .allMatch(vm ->
@@ -198,10 +206,10 @@ public final class Placement {
   }
 
   /** Takes away the hosts that the jobs have been given, and returns what gives them back. */
-  private static Runnable takeBack(Destinations book, List<Job> jobs) {
-    Map<Job, String> halls = Maps.toMap(jobs, job -> job.hall);
+  private static Runnable takeBack(Destinations book, List<PlanningJob> jobs) {
+    Map<PlanningJob, String> halls = Maps.toMap(jobs, job -> job.hall);
     Map<Vm, HostCapacity> planned = new LinkedHashMap<>();
-    for (Job job : jobs) {
+    for (PlanningJob job : jobs) {
       for (PlannedMove move : job.moves) {
         if (!book.isPinned(move.vm) && book.drop(move.vm) instanceof HostCapacity capacity) {
           planned.put(move.vm, capacity);
@@ -215,9 +223,9 @@ public final class Placement {
   }
 
   /** The same, where the jobs that can cross keep their earlier hosts as far as those have room. */
-  public static Map<Job, Vm> keep(
-      Backlog backlog, Destinations book, List<Job> byEnd, Map<String, String> earlier) {
-    for (Job job : byEnd) {
+  public static Map<PlanningJob, Vm> keep(
+      Backlog backlog, Destinations book, List<PlanningJob> byEnd, Map<String, String> earlier) {
+    for (PlanningJob job : byEnd) {
       if (book.capacity(earlier.getOrDefault(job.moves.getFirst().vm.name(), ""))
               instanceof HostCapacity was
           && job.halls.contains(was.host.hall())) {
@@ -229,10 +237,10 @@ public final class Placement {
   }
 
   /** A job that finds no room in the hall that it was planned for tries each of its others. */
-  private static Map<Job, Vm> inSomeHall(
-      List<Job> byEnd, BiFunction<String, List<Job>, Map<Job, Vm>> place) {
-    Map<Job, Vm> homeless = new LinkedHashMap<>();
-    List<Job> left = byEnd;
+  private static Map<PlanningJob, Vm> inSomeHall(
+      List<PlanningJob> byEnd, BiFunction<String, List<PlanningJob>, Map<PlanningJob, Vm>> place) {
+    Map<PlanningJob, Vm> homeless = new LinkedHashMap<>();
+    List<PlanningJob> left = byEnd;
     for (int tried = 1; !left.isEmpty(); tried++) {
       left.forEach(homeless::remove);
       byHall(left).forEach((hall, jobs) -> homeless.putAll(place.apply(hall, jobs)));
@@ -247,21 +255,21 @@ public final class Placement {
     return homeless;
   }
 
-  private static Map<String, List<Job>> byHall(List<Job> jobs) {
+  private static Map<String, List<PlanningJob>> byHall(List<PlanningJob> jobs) {
     return jobs.stream().collect(groupingBy(job -> job.hall, LinkedHashMap::new, toList()));
   }
 
   /** Sharing out by racks packs a little less tightly, and is given up if that leaves more out. */
-  private static Map<Job, Vm> place(
-      Backlog backlog, Destinations book, String hall, List<Job> jobs) {
+  private static Map<PlanningJob, Vm> place(
+      Backlog backlog, Destinations book, String hall, List<PlanningJob> jobs) {
     var first = new Placement(backlog, book, hall, jobs);
-    Map<Job, Vm> homeless = first.fill(jobs, true);
+    Map<PlanningJob, Vm> homeless = first.fill(jobs, true);
     if (homeless.isEmpty() || !first.allotted) {
       return homeless;
     }
     Runnable restore = takeBack(book, jobs);
     var second = new Placement(backlog, book, hall, jobs);
-    Map<Job, Vm> others = second.fill(jobs, false);
+    Map<PlanningJob, Vm> others = second.fill(jobs, false);
     if (vms(others) < vms(homeless)) {
       return others;
     }
@@ -270,31 +278,32 @@ public final class Placement {
     return homeless;
   }
 
-  private static int vms(Map<Job, Vm> homeless) {
+  private static int vms(Map<PlanningJob, Vm> homeless) {
     return homeless.keySet().stream().mapToInt(job -> job.moves.size()).sum();
   }
 
   /** Where not all fit, the urgent jobs get room first, then those that can cross, in order. */
-  private static List<Job> deservingFirst(List<Job> jobs) {
+  private static List<PlanningJob> deservingFirst(List<PlanningJob> jobs) {
     return jobs.stream()
         .sorted(
-            Comparator.<Job>comparingInt(job -> job.urgent() ? 0 : job.obstacle == null ? 1 : 2)
+            Comparator.<PlanningJob>comparingInt(
+                    job -> job.urgent() ? 0 : job.obstacle == null ? 1 : 2)
                 .thenComparing(job -> job.drainPriority, Comparator.reverseOrder()))
         .toList();
   }
 
-  private Map<Job, Vm> refill(List<Job> jobs, Map<String, String> earlier) {
+  private Map<PlanningJob, Vm> refill(List<PlanningJob> jobs, Map<String, String> earlier) {
     var racks = new RackBalancer(hall, List.of(), rackBytesPerS, jobs.getLast().endS);
-    List<Job> deserving = deservingFirst(jobs);
-    Set<Job> kept = new LinkedHashSet<>();
-    for (Job job : deserving) {
+    List<PlanningJob> deserving = deservingFirst(jobs);
+    Set<PlanningJob> kept = new LinkedHashSet<>();
+    for (PlanningJob job : deserving) {
       if (job.obstacle == null && earlier.containsKey(job.moves.getFirst().vm.name())) {
         kept.add(job);
         waiting(job).forEach(move -> bookOn(move, earlier.getOrDefault(move.vm.name(), "")));
       }
     }
-    Map<Job, Vm> homeless = new LinkedHashMap<>();
-    for (Job job :
+    Map<PlanningJob, Vm> homeless = new LinkedHashMap<>();
+    for (PlanningJob job :
         Iterables.concat(kept, Iterables.filter(deserving, job -> !kept.contains(job)))) {
       for (PlannedMove move : waiting(job)) {
         if (book.hostOf(move.vm.name()) == null && !put(move, racks, kept.contains(job))) {
@@ -307,11 +316,11 @@ public final class Placement {
     return homeless;
   }
 
-  private Map<Job, Vm> fill(List<Job> jobs, boolean byRacks) {
-    Map<Job, Vm> homeless = new LinkedHashMap<>();
-    List<Job> deserving = deservingFirst(jobs);
-    List<Job> taken = new ArrayList<>();
-    for (Job job : deserving) {
+  private Map<PlanningJob, Vm> fill(List<PlanningJob> jobs, boolean byRacks) {
+    Map<PlanningJob, Vm> homeless = new LinkedHashMap<>();
+    List<PlanningJob> deserving = deservingFirst(jobs);
+    List<PlanningJob> taken = new ArrayList<>();
+    for (PlanningJob job : deserving) {
       if (takeShare(job)) {
         taken.add(job);
       } else {
@@ -334,7 +343,7 @@ public final class Placement {
         withdraw(item.job);
       }
     }
-    for (Job job : deserving) {
+    for (PlanningJob job : deserving) {
       if (homeless.containsKey(job)) {
         if (waiting(job).stream().allMatch(move -> put(move, racks, false))) {
           homeless.remove(job);
@@ -343,11 +352,11 @@ public final class Placement {
         }
       }
     }
-    new SlowHosts(book, hall, this::suits, racks).relieve(jobs, streamBytesPerS);
+    new SlowHostSwaps(book, hall, this::suits, racks).relieve(jobs, streamBytesPerS);
     return homeless;
   }
 
-  private boolean takeShare(Job job) {
+  private boolean takeShare(PlanningJob job) {
     long bytes = 0;
     double vcpus = 0;
     for (PlannedMove move : waiting(job)) {
@@ -362,9 +371,9 @@ public final class Placement {
     return true;
   }
 
-  private void noteNeeds(List<Job> jobs) {
+  private void noteNeeds(List<PlanningJob> jobs) {
     var rates = hall.stream().mapToDouble(b -> b.host.migrationBytesPerS()).summaryStatistics();
-    for (Job job : jobs) {
+    for (PlanningJob job : jobs) {
       for (PlannedMove move : waiting(job)) {
         double needed = neededBytesPerS(job, move);
         if (needed > rates.getMin() && needed <= rates.getMax()) {
@@ -375,16 +384,16 @@ public final class Placement {
   }
 
   /** The rate without which the move cannot cross. */
-  static double neededBytesPerS(Job job, PlannedMove move) {
+  static double neededBytesPerS(PlanningJob job, PlannedMove move) {
     return Math.max(move.neededBytesPerS, inTimeBytesPerS(job, move));
   }
 
   /** The rate at which the move just ends before its window does. */
-  private static double inTimeBytesPerS(Job job, PlannedMove move) {
+  private static double inTimeBytesPerS(PlanningJob job, PlannedMove move) {
     return job.closesS > 0 ? move.bytes / job.closesS : 0;
   }
 
-  private List<Item> hardestFirst(List<Job> jobs) {
+  private List<Item> hardestFirst(List<PlanningJob> jobs) {
     var rates = hall.stream().mapToDouble(b -> b.host.migrationBytesPerS()).summaryStatistics();
     double bytes = 1 + hall.stream().mapToDouble(b -> Math.max(0, b.freeBytes())).sum();
     double vcpus = 1 + hall.stream().mapToDouble(b -> Math.max(0, b.freeVcpus())).sum();
@@ -395,7 +404,7 @@ public final class Placement {
     long racks = hall.stream().map(capacity -> capacity.host.rack()).distinct().count();
     Map<List<Object>, Long> suitable = new HashMap<>();
     List<Item> items = new ArrayList<>();
-    for (Job job : jobs) {
+    for (PlanningJob job : jobs) {
       for (PlannedMove move : unbooked(job)) {
         long options =
             suitable.computeIfAbsent(
@@ -524,17 +533,17 @@ public final class Placement {
         wantedBytesPerS.getOrDefault(vm.name(), 0.0), neededBytesPerS.getOrDefault(vm.name(), 0.0));
   }
 
-  private List<PlannedMove> waiting(Job job) {
+  private List<PlannedMove> waiting(PlanningJob job) {
     return job.reserved
         ? job.moves.stream().filter(move -> !book.isPinned(move.vm)).toList()
         : job.moves;
   }
 
-  private List<PlannedMove> unbooked(Job job) {
+  private List<PlannedMove> unbooked(PlanningJob job) {
     return job.moves.stream().filter(move -> book.hostOf(move.vm.name()) == null).toList();
   }
 
-  private void withdraw(Job job) {
+  private void withdraw(PlanningJob job) {
     for (PlannedMove move : waiting(job)) {
       if (book.drop(move.vm) != null) {
         misfits.clear();

@@ -5,8 +5,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import waves.planner.cost.Job;
-import waves.planner.cost.Job.PlannedMove;
+import waves.planner.cost.PlanningJob;
+import waves.planner.cost.PlanningJob.PlannedMove;
 
 /**
  * Tries every way to place a few VMs, where {@link Placement} has left some out. The VM with the
@@ -15,10 +15,10 @@ import waves.planner.cost.Job.PlannedMove;
 final class PlacementSearch {
   private static final long MOST_TRIALS = 200_000;
 
-  private record Seeker(Job job, PlannedMove move, List<HostCapacity> hosts) {}
+  private record Seeker(PlanningJob job, PlannedMove move, List<HostCapacity> hosts) {}
 
   private final Destinations book;
-  private final Map<Job, String> halls = new HashMap<>();
+  private final Map<PlanningJob, String> halls = new HashMap<>();
   private long trialsLeft = MOST_TRIALS;
 
   private PlacementSearch(Destinations book) {
@@ -26,10 +26,10 @@ final class PlacementSearch {
   }
 
   /** Whether the jobs are so few that the search could come to its end. */
-  static boolean suits(Destinations book, List<Job> jobs) {
+  static boolean suits(Destinations book, List<PlanningJob> jobs) {
     long vms = 0;
     long choices = 0;
-    for (Job job : jobs) {
+    for (PlanningJob job : jobs) {
       long own = job.moves.stream().filter(move -> !book.isPinned(move.vm)).count();
       vms += own;
       choices += own * job.halls.stream().mapToLong(hall -> book.hall(hall).size()).sum();
@@ -41,19 +41,19 @@ final class PlacementSearch {
    * Books all the jobs, none of which has a host yet, or else changes nothing. No VM gets a host
    * that is too slow for it, unless all are.
    */
-  static boolean place(Destinations book, List<Job> jobs) {
+  static boolean place(Destinations book, List<PlanningJob> jobs) {
     return new PlacementSearch(book).placeAll(jobs);
   }
 
   /** Whether the search runs out of trials before it finds a placement or rules all out. */
-  static boolean givesUp(Destinations book, List<Job> jobs) {
+  static boolean givesUp(Destinations book, List<PlanningJob> jobs) {
     var search = new PlacementSearch(book);
     return !search.placeAll(jobs) && search.trialsLeft <= 0;
   }
 
-  private boolean placeAll(List<Job> jobs) {
+  private boolean placeAll(List<PlanningJob> jobs) {
     List<Seeker> seekers = new ArrayList<>();
-    for (Job job : jobs) {
+    for (PlanningJob job : jobs) {
       job.moves.stream()
           .filter(move -> !book.isPinned(move.vm))
           .forEach(move -> seekers.add(new Seeker(job, move, hosts(book, job, move))));
@@ -65,13 +65,13 @@ final class PlacementSearch {
   }
 
   /** Whether each of its VMs has some host, while no other is planned anywhere. */
-  static boolean mayFit(Destinations book, Job job) {
+  static boolean mayFit(Destinations book, PlanningJob job) {
     return job.moves.stream()
         .allMatch(move -> book.isPinned(move.vm) || !hosts(book, job, move).isEmpty());
   }
 
   /** Those of the hall that it was dealt come first, and of those the fastest. */
-  private static List<HostCapacity> hosts(Destinations book, Job job, PlannedMove move) {
+  private static List<HostCapacity> hosts(Destinations book, PlanningJob job, PlannedMove move) {
     List<HostCapacity> all =
         job.halls.stream()
             .flatMap(hall -> book.hall(hall).stream())

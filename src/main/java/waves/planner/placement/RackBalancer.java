@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
-import waves.planner.cost.Job.PlannedMove;
+import waves.planner.cost.PlanningJob.PlannedMove;
 import waves.site.Vm;
 
 /**

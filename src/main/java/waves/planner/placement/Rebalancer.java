@@ -148,7 +148,9 @@ public final class Rebalancer {
     }
     for (Vm vm : hall.site().vms()) {
       rackByVm.put(vm.name(), requireNonNull(book.capacity(vm.host())).rackNumber());
-      if (byName.get(vm.host()) instanceof Node node && movable.test(vm)) {
+      // A shut-off server of a cloud takes room and is cheap to move, but its move relieves no
+      // host.
+      if (byName.get(vm.host()) instanceof Node node && !vm.isShutOff() && movable.test(vm)) {
         guests.add(new Guest(vm, node, bytesPerVcpu));
       }
     }

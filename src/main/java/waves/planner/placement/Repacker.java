@@ -46,8 +46,7 @@ final class Repacker {
     List<HostCapacity> targets =
         hall.stream()
             .filter(capacity -> !capacity.planned.isEmpty() && suits.test(vm, capacity.host))
-            .filter(
-                capacity -> capacity.host.memoryBytes() >= vm.memoryBytes() && capacity.suits(vm))
+            .filter(capacity -> capacity.host.memoryBytes() >= vm.roomBytes() && capacity.suits(vm))
             .sorted(Comparator.comparingDouble(capacity -> capacity.lack(vm, null, null)))
             .limit(MOST_TARGETS)
             .toList();

@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import waves.planner.cost.Backlog;
-import waves.planner.cost.Job;
+import waves.planner.cost.PlanningJob;
 import waves.site.Vm;
 
 /**
@@ -22,13 +22,13 @@ public final class RoomBounds {
   /** Whether neither a count nor a complete search shows that some of these VMs must stay. */
   public static boolean mayHaveRoom(Backlog backlog, Set<String> unplaced) {
     var empty = new Destinations(backlog, Map.of());
-    List<Job> jobs = Job.of(backlog);
-    List<Job> incomplete =
+    List<PlanningJob> jobs = PlanningJob.of(backlog);
+    List<PlanningJob> incomplete =
         jobs.stream()
             .filter(job -> unplaced.contains(job.vms().getFirst().name()))
             .limit(MOST_CHECKED)
             .toList();
-    for (Job job : incomplete) {
+    for (PlanningJob job : incomplete) {
       List<HostCapacity> hosts =
           job.halls.stream().flatMap(hall -> empty.hall(hall).stream()).toList();
       List<Vm> rivals =

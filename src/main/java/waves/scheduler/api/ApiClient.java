@@ -188,15 +188,16 @@ public final class ApiClient implements AutoCloseable {
 
   /** Those of the hall that is being emptied. There are none before the first inventory. */
   public List<RackStatus> racks() throws IOException {
-    return List.of(get("/v1/racks", RackStatus[].class));
+    return List.of(get("/v1/racks?storage=true", RackStatus[].class));
   }
 
   /**
    * Those of a hall that the evacuation or a drain empties. An earlier release ignores the name.
    */
   public List<RackStatus> racks(String hall) throws IOException {
-    return Stream.of(get("/v1/racks?hall=" + URLEncoder.encode(hall, UTF_8), RackStatus[].class))
-        .filter(rack -> rack.hosts().getFirst().hall().equals(hall))
+    String path = "/v1/racks?storage=true&hall=" + URLEncoder.encode(hall, UTF_8);
+    return Stream.of(get(path, RackStatus[].class))
+        .filter(rack -> rack.hosts().stream().allMatch(host -> host.hall().equals(hall)))
         .toList();
   }
 

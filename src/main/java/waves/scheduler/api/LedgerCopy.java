@@ -11,11 +11,11 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.seeds.SeedFinding;
 import waves.control.leader.storage.DiskFolders;
-import waves.control.ledger.Census;
 import waves.control.ledger.CloudRows;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
-import waves.control.ledger.Snapshots;
+import waves.control.ledger.LedgerSnapshots;
+import waves.control.ledger.ListingCheck;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.Snapshot;
 import waves.planner.cost.Impediments.Refusal;
@@ -71,7 +71,7 @@ public record LedgerCopy(
   public record Outgrown(String vm, long memoryBytes, String uuid) {
     /** Whether the row is this guest's, and has room for it. */
     public boolean fits(Vm row) {
-      return !Census.isLarger(memoryBytes, row) && !row.isOtherThan(uuid);
+      return !ListingCheck.isLarger(memoryBytes, row) && !row.isOtherThan(uuid);
     }
   }
 
@@ -154,7 +154,7 @@ public record LedgerCopy(
 
   /** A ledger of the caller's own. */
   public Ledger open() {
-    return Snapshots.restore(snapshot());
+    return LedgerSnapshots.restore(snapshot());
   }
 
   private Snapshot snapshot() {

@@ -12,6 +12,7 @@ import waves.scheduler.api.HostStatus.State;
  * One rack of the hall that is being emptied.
  *
  * @param state {@code EMPTY} if it is safe to power off, and never {@code OFF}
+ * @param hosts none if it holds only storage
  * @param reasons what keeps it from being safe
  * @param schedulers the ids of those that stand in it. They do not keep it from being safe
  */
@@ -27,8 +28,7 @@ public record RackStatus(
   }
 
   /** The same rack, with those of these schedulers that stand in it. */
-  public RackStatus with(List<SchedulerPlace> places) {
-    String hall = hosts.getFirst().hall();
+  public RackStatus with(String hall, List<SchedulerPlace> places) {
     List<String> ids =
         places.stream()
             .filter(place -> hall.equals(place.hall()) && rack.equals(place.rack()))

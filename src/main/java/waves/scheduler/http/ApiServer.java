@@ -57,11 +57,11 @@ public final class ApiServer implements AutoCloseable {
   private static final int MOST_ANSWERS_KIB = (int) (Runtime.getRuntime().maxMemory() >> 13);
 
   private final Quota answersKib = new Quota(MOST_ANSWERS_KIB, "KiB of answers");
-  private final Turns turns = new Turns();
+  private final RequestPacer turns = new RequestPacer();
   private final Credentials credentials;
   private final Backend backend;
   private final PrometheusMeterRegistry meters;
-  private final Gate gate;
+  private final ApiGate gate;
   private final WebPage page;
   private final Transport forwarder;
   private final Javalin javalin;
@@ -77,7 +77,7 @@ public final class ApiServer implements AutoCloseable {
     this.credentials = credentials;
     this.backend = backend;
     this.meters = meters;
-    gate = new Gate(credentials, backend);
+    gate = new ApiGate(credentials, backend);
     page = new WebPage(cluster, () -> backend.log().members());
     forwarder = Transport.forwarding(cluster, credentials, FORWARD_PATIENCE);
     try {
@@ -107,7 +107,7 @@ public final class ApiServer implements AutoCloseable {
     config.http.compressionStrategy = new CompressionStrategy(null, new Gzip(1));
     config.jetty.addConnector((server, http) -> connector(server, http, listen));
     var joining = new Joining(backend, credentials);
-    for (Route route : new Routes(backend, forwarder, gate, joining, meters::scrape).all()) {
+    for (ApiRoute route : new Routes(backend, forwarder, gate, joining, meters::scrape).all()) {
       Timer timer =
           Timer.builder("waves.api.requests")
               .description("Requests served")
@@ -122,7 +122,7 @@ public final class ApiServer implements AutoCloseable {
     }
     page.addTo(config);
     config.routes.exception(
-        Refusal.class, (e, context) -> refuse(context, e.status(), e.getMessage(), null));
+        HttpRefusal.class, (e, context) -> refuse(context, e.status(), e.getMessage(), null));
     config.routes.exception(
         Backend.NotInForce.class,
         (e, context) -> {
@@ -168,14 +168,14 @@ public final class ApiServer implements AutoCloseable {
     return connector;
   }
 
-  private void serveHead(Route route, Timer timer, Context context) throws IOException {
+  private void serveHead(ApiRoute route, Timer timer, Context context) throws IOException {
     if (route.response() == EventLine.class) {
-      throw new Refusal(HttpStatus.METHOD_NOT_ALLOWED, "Read events with GET.");
+      throw new HttpRefusal(HttpStatus.METHOD_NOT_ALLOWED, "Read events with GET.");
     }
     serve(route, timer, context);
   }
 
-  private void serve(Route route, Timer timer, Context context) throws IOException {
+  private void serve(ApiRoute route, Timer timer, Context context) throws IOException {
     context.header(Header.CACHE_CONTROL, "no-store").header("X-Content-Type-Options", "nosniff");
     gate.admit(context, route.access());
     try {
@@ -186,22 +186,23 @@ public final class ApiServer implements AutoCloseable {
     }
   }
 
-  private void answer(Route route, Timer timer, Context context) throws IOException {
+  private void answer(ApiRoute route, Timer timer, Context context) throws IOException {
     Timer.Sample began = Timer.start();
-    try (Quota.Share _ = route.quota().takeFor(Gate.client(context))) {
+    try (Quota.Share _ = route.quota().takeFor(ApiGate.client(context))) {
       try {
         Object result = route.handler().handle(context);
         // An operator who revokes their own certificate is still told that it is done.
-        if (!(result instanceof Route.Streamed || (result instanceof Ack ack && ack.accepted()))) {
+        if (!(result instanceof ApiRoute.Streamed
+            || (result instanceof Ack ack && ack.accepted()))) {
           gate.refuseIfRevoked(context);
         }
         if (result instanceof String text) {
           context.contentType("text/plain; version=0.0.4; charset=utf-8");
           send(route, context, text.getBytes(UTF_8));
-        } else if (!(result instanceof Route.Streamed)) {
+        } else if (!(result instanceof ApiRoute.Streamed)) {
           send(route, context.contentType(ContentType.JSON), Json.MAPPER.writeValueAsBytes(result));
         }
-      } catch (Refusal.NotLeader e) {
+      } catch (HttpRefusal.NotLeader e) {
         passOn(route, context);
       }
     } finally {
@@ -213,11 +214,11 @@ public final class ApiServer implements AutoCloseable {
    * Returns once the reader has taken the answer, so that it counts against the limits for as long
    * as it is held. Only a read is refused here, since anything else has already taken effect.
    */
-  private void send(Route route, Context context, byte[] body) throws IOException {
+  private void send(ApiRoute route, Context context, byte[] body) throws IOException {
     boolean read = route.access().reads();
     turns.charge(context, route.access(), body.length);
     String revoked =
-        route.access() == Route.Access.ANYONE ? "" : backend.revocations().schedulersAsText();
+        route.access() == ApiRoute.Access.ANYONE ? "" : backend.revocations().schedulersAsText();
     if (!revoked.isEmpty()) {
       context.header(Transport.REVOKED_HEADER, revoked);
     }
@@ -227,13 +228,13 @@ public final class ApiServer implements AutoCloseable {
     }
   }
 
-  private void passOn(Route route, Context context) throws IOException {
+  private void passOn(ApiRoute route, Context context) throws IOException {
     String query = context.queryString();
     String target = route.path() + (query == null ? "" : "?" + query);
     if (route.method().equals(HandlerType.GET) && context.header(Transport.DIRECT_HEADER) == null) {
       HttpResponse<byte[]> answer;
       try {
-        answer = forwarder.toLeader(target, Gate.readOnBehalf(context));
+        answer = forwarder.toLeader(target, ApiGate.readOnBehalf(context));
       } catch (IOException e) {
         refuse(context, HttpStatus.SERVICE_UNAVAILABLE, e.getMessage(), null);
         return;

@@ -9,7 +9,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.Veto;
-import waves.control.ledger.inventory.Intake;
+import waves.control.ledger.inventory.InventoryIntake;
 import waves.control.proto.Command;
 import waves.control.proto.HostKey;
 import waves.control.proto.PastEvacuation;
@@ -48,7 +48,7 @@ public interface Backend {
    * Completes once the command is committed and its budgets are in force, or this scheduler is
    * known not to lead. Fails with {@link NotInForce} after waiting a moment for those budgets.
    */
-  CompletableFuture<Reply> command(Command command, @Nullable Intake intake, Veto veto);
+  CompletableFuture<Reply> command(Command command, @Nullable InventoryIntake intake, Veto veto);
 
   /**
    * By each host's last listing, so not for an answer that calls a rack safe or gives the verdict.

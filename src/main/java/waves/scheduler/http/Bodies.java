@@ -56,8 +56,9 @@ final class Bodies {
     try {
       return context.bodyInputStream().readAllBytes();
     } catch (IOException e) {
-      EventLog.info("request_cut_short", "user", Gate.caller(context).name(), "cause", e);
-      throw new Refusal(HttpStatus.BAD_REQUEST, "The request was cut short, and had no effect.");
+      EventLog.info("request_cut_short", "user", ApiGate.caller(context).name(), "cause", e);
+      throw new HttpRefusal(
+          HttpStatus.BAD_REQUEST, "The request was cut short, and had no effect.");
     }
   }
 
@@ -65,18 +66,18 @@ final class Bodies {
   static void requireJson(Context context) {
     String type = context.contentType();
     if (type == null || !type.startsWith(JSON)) {
-      throw new Refusal(HttpStatus.UNSUPPORTED_MEDIA_TYPE, "Send Content-Type: " + JSON + ".");
+      throw new HttpRefusal(HttpStatus.UNSUPPORTED_MEDIA_TYPE, "Send Content-Type: " + JSON + ".");
     }
   }
 
   private static int length(Context context) {
     long length = context.req().getContentLengthLong();
     if (length < 0) {
-      throw new Refusal(HttpStatus.LENGTH_REQUIRED, "Send a Content-Length.");
+      throw new HttpRefusal(HttpStatus.LENGTH_REQUIRED, "Send a Content-Length.");
     }
     int most = ApiClient.PROTOBUF.equals(context.contentType()) ? MAX_PROTOBUF_BYTES : MAX_BYTES;
     if (length > most) {
-      throw new Refusal(
+      throw new HttpRefusal(
           HttpStatus.CONTENT_TOO_LARGE,
           "A request may have " + most + " bytes, and this has " + length + ".");
     }

@@ -5,7 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.inventory.Intake;
+import waves.control.ledger.inventory.InventoryIntake;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
@@ -36,7 +36,7 @@ final class CommandReader {
   private static final Pattern COPY = Pattern.compile("\\P{Cc}{0,1000}");
 
   /** A command, and the intake of its inventory if it has one. */
-  record Checked(Command command, @Nullable Intake intake) {}
+  record Checked(Command command, @Nullable InventoryIntake intake) {}
 
   private CommandReader() {}
 
@@ -46,7 +46,7 @@ final class CommandReader {
   }
 
   /** The command in the name of {@code user}, whoever the body names. */
-  static Checked read(byte[] protobuf, Gate.Caller user) {
+  static Checked read(byte[] protobuf, ApiGate.Caller user) {
     Command.Builder command = Command.newBuilder();
     try {
       command.mergeFrom(protobuf);
@@ -63,8 +63,8 @@ final class CommandReader {
 
     Command signed =
         command.setUser(user.name()).setUserIssuedEpochMs(user.issuedEpochMs()).build();
-    check(Intake.inventoryOf(signed));
-    Intake intake = Intake.of(signed);
+    check(InventoryIntake.inventoryOf(signed));
+    InventoryIntake intake = InventoryIntake.of(signed);
     if (intake != null) {
       SiteCheck.requireDecoded(intake.site());
     }
@@ -90,7 +90,7 @@ final class CommandReader {
 
   /** Refuses options that are out of bounds, or could not all be obeyed. */
   private static void checkOptions(Command command) {
-    Inventory inventory = Intake.inventoryOf(command);
+    Inventory inventory = InventoryIntake.inventoryOf(command);
     int planBytes = 0;
     for (PublishedMove move : command.getEvacuate().getLikeList()) {
       planBytes += move.getSerializedSize();

@@ -3,7 +3,7 @@ package waves.scheduler.http;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import waves.control.ledger.EventRecords;
+import waves.control.ledger.EventEntries;
 import waves.control.proto.EventRecord;
 
 /** This replica's own copy of the events. All have committed, but the latest may be missing. */
@@ -14,7 +14,7 @@ public interface EventSource {
    */
   Optional<List<EventRecord>> after(long index);
 
-  EventRecords.Sum sum();
+  EventEntries.Sum sum();
 
   /** Waits for the event with this index, and returns whether it has come. */
   boolean await(long index, Duration limit);

@@ -12,7 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.eclipse.jetty.server.ConnectionMetaData;
-import waves.control.ledger.EventRecords;
+import waves.control.ledger.EventEntries;
 import waves.control.proto.EventRecord;
 import waves.net.KernelSocket;
 import waves.scheduler.api.Cursor;
@@ -42,16 +42,16 @@ final class EventStreams {
   private final Backend backend;
   private final Leading leader;
   private final Transport forwarder;
-  private final Gate gate;
+  private final ApiGate gate;
 
-  EventStreams(Backend backend, Leading leader, Transport forwarder, Gate gate) {
+  EventStreams(Backend backend, Leading leader, Transport forwarder, ApiGate gate) {
     this.backend = backend;
     this.leader = leader;
     this.forwarder = forwarder;
     this.gate = gate;
   }
 
-  Route.Streamed serve(Context context) {
+  ApiRoute.Streamed serve(Context context) {
     Cursor after = context.queryParam("after") instanceof String given ? Cursor.parse(given) : null;
     boolean follow = follow(context);
     Cursor last = lastEvent(context);
@@ -60,17 +60,17 @@ final class EventStreams {
     if (after != null
         && (after.index() > last.index()
             || (after.cluster() != null && !after.cluster().equals(last.cluster())))) {
-      throw new Refusal(
+      throw new HttpRefusal(
           HttpStatus.GONE,
           "The last event is %s, so %s is from another cluster, or was lost in a restore. %s"
               .formatted(last, after, START_AFRESH));
     } else if (!events.await(last.index(), CATCH_UP)) {
-      throw new Refusal(HttpStatus.SERVICE_UNAVAILABLE, "This scheduler is catching up.");
+      throw new HttpRefusal(HttpStatus.SERVICE_UNAVAILABLE, "This scheduler is catching up.");
     }
     long from = after == null ? 0 : after.index();
     Optional<List<EventRecord>> first = events.after(from);
     if (after != null && first.isEmpty()) {
-      throw new Refusal(HttpStatus.GONE, behind(from));
+      throw new HttpRefusal(HttpStatus.GONE, behind(from));
     }
     context
         .contentType(EventLine.CONTENT_TYPE)
@@ -86,7 +86,7 @@ final class EventStreams {
               : writeAll(last.at(from), first.get(), out);
       stream(context, position, last, follow, out);
       out.flush();
-    } catch (IOException | IllegalStateException | Refusal ended) {
+    } catch (IOException | IllegalStateException | HttpRefusal ended) {
       // The reader has left or lost its right to read, or this scheduler is stopping. It learns why
       // if it asks again.
       EventLog.info("event_stream_ended", "cause", ended.toString());
@@ -94,7 +94,7 @@ final class EventStreams {
       // was aborted, so only its connection is closed.
       connection(context).getConnection().getEndPoint().close(ended);
     }
-    return new Route.Streamed();
+    return new ApiRoute.Streamed();
   }
 
   /** Heartbeats never fill a buffer, so a reader that was cut off would keep its place for long. */
@@ -114,7 +114,7 @@ final class EventStreams {
         position < last.index() || (follow && backend.log().health().ready()); ) {
       out.flush();
       boolean news = events.await(position + 1, HEARTBEAT);
-      gate.admit(context, Route.Access.READ);
+      gate.admit(context, ApiRoute.Access.READ);
       Optional<List<EventRecord>> next = news ? events.after(position) : Optional.of(List.of());
       if (next.isEmpty()) {
         write(
@@ -139,7 +139,7 @@ final class EventStreams {
     return index;
   }
 
-  private static long writeSum(Cursor last, EventRecords.Sum sum, OutputStream out)
+  private static long writeSum(Cursor last, EventEntries.Sum sum, OutputStream out)
       throws IOException {
     long epochMs = System.currentTimeMillis();
     write(EventLine.ofStream(null, Kind.RESET, epochMs, null), out);
@@ -162,24 +162,24 @@ final class EventStreams {
 
   private Cursor lastEvent(Context context) {
     if (!backend.log().health().ready()) {
-      throw new Refusal(HttpStatus.SERVICE_UNAVAILABLE, backend.log().health().detail());
+      throw new HttpRefusal(HttpStatus.SERVICE_UNAVAILABLE, backend.log().health().detail());
     }
     try {
       return leader.lastEvent();
-    } catch (Refusal.NotLeader follower) {
+    } catch (HttpRefusal.NotLeader follower) {
       return lastEventOfLeader(context);
     }
   }
 
   private Cursor lastEventOfLeader(Context context) {
     try {
-      HttpResponse<byte[]> answer = forwarder.toLeader(LAST_PATH, Gate.readOnBehalf(context));
+      HttpResponse<byte[]> answer = forwarder.toLeader(LAST_PATH, ApiGate.readOnBehalf(context));
       if (answer.statusCode() != 200) {
         throw new IOException("The leader answered with status " + answer.statusCode() + ".");
       }
       return LastEvent.parse(answer.body());
     } catch (IOException e) {
-      throw new Refusal(HttpStatus.SERVICE_UNAVAILABLE, String.valueOf(e.getMessage()));
+      throw new HttpRefusal(HttpStatus.SERVICE_UNAVAILABLE, String.valueOf(e.getMessage()));
     }
   }
 

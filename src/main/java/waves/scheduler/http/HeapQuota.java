@@ -22,7 +22,7 @@ final class HeapQuota {
   Quota.Share take(long bytes) {
     long needMib = bytes >> 20;
     if (needMib > limitMib) {
-      throw new Refusal(
+      throw new HttpRefusal(
           HttpStatus.CONTENT_TOO_LARGE,
           "This command needs about %d MiB of memory, so every scheduler needs a heap of %d MiB, and this one has %d. Raise -Xmx in WAVES_JAVA_OPTS."
               .formatted(needMib, keptMib + parts * needMib, heapMib));

@@ -63,7 +63,8 @@ final class Joining {
           "joined", "host", host, "from", context.ip(), "user", Identity.of(leave.maker()).name());
       return new JoinToken.Joined(signer.certify(host, key, admittedMs, now));
     } catch (GeneralSecurityException e) {
-      throw new Refusal(HttpStatus.UNAUTHORIZED, "The token is refused: " + e.getMessage() + ".");
+      throw new HttpRefusal(
+          HttpStatus.UNAUTHORIZED, "The token is refused: " + e.getMessage() + ".");
     }
   }
 
@@ -88,8 +89,9 @@ final class Joining {
       throws GeneralSecurityException {
     HostKey.Builder offer = HostKey.newBuilder().setHost(host).setAdmittedEpochMs(admittedMs);
     ByteString digest =
-        Waits.await(backend.offerKey(offer.setKeySha256(Keys.digest(made)).build()), Waits.COMMIT)
-            .orElseThrow(Refusal.NotLeader::new);
+        HttpWaits.await(
+                backend.offerKey(offer.setKeySha256(Keys.digest(made)).build()), HttpWaits.COMMIT)
+            .orElseThrow(HttpRefusal.NotLeader::new);
     Identity agent = Identity.agent(host);
     PublicKey old = held.isEmpty() ? made : Keys.certified(held);
     if (Keys.digest(made).equals(digest)) {
@@ -106,12 +108,12 @@ final class Joining {
 
   private AgentAuthority readySigner() {
     if (authority.isEmpty()) {
-      throw new Refusal(
+      throw new HttpRefusal(
           HttpStatus.SERVICE_UNAVAILABLE,
           "It has no key to sign with. Run `waves certs`, and give it its file in signer/.");
     }
     if (!backend.log().learnRevocations(POLL_WAIT)) {
-      throw new Refusal(
+      throw new HttpRefusal(
           HttpStatus.SERVICE_UNAVAILABLE,
           "It cannot reach a majority, so it cannot know who is revoked. See `waves replicas`.");
     }

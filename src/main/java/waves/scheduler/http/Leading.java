@@ -21,7 +21,7 @@ import waves.scheduler.raft.ReplicaHealth;
 import waves.scheduler.view.FleetLists;
 import waves.scheduler.view.StatusSnapshot;
 
-/** What only a leader can tell. Elsewhere each call ends with {@link Refusal.NotLeader}. */
+/** What only a leader can tell. Elsewhere each call ends with {@link HttpRefusal.NotLeader}. */
 final class Leading {
   private final Backend backend;
 
@@ -31,7 +31,7 @@ final class Leading {
 
   void require() {
     if (backend.log().health().state() != ReplicaHealth.State.LEADER) {
-      throw new Refusal.NotLeader();
+      throw new HttpRefusal.NotLeader();
     }
   }
 
@@ -92,6 +92,6 @@ final class Leading {
   }
 
   private static <T> T led(CompletableFuture<Optional<T>> read) {
-    return Waits.await(read, Waits.COMMIT).orElseThrow(Refusal.NotLeader::new);
+    return HttpWaits.await(read, HttpWaits.COMMIT).orElseThrow(HttpRefusal.NotLeader::new);
   }
 }

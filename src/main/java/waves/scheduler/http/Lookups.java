@@ -9,7 +9,7 @@ import waves.scheduler.api.Night;
 import waves.scheduler.api.RackStatus;
 import waves.scheduler.api.VmStatus;
 import waves.scheduler.view.FleetLists;
-import waves.scheduler.view.PastNights;
+import waves.scheduler.view.PastEvacuations;
 import waves.scheduler.view.StatusSnapshot;
 import waves.site.BadInput;
 
@@ -63,9 +63,11 @@ final class Lookups {
 
   List<RackStatus> racks(Context context) {
     StatusSnapshot snapshot = leader.snapshotOfRacksAndDisks();
-    return context.queryParam("hall") instanceof String hall
-        ? snapshot.racks(hall)
-        : snapshot.racks();
+    List<RackStatus> racks =
+        context.queryParam("hall") instanceof String hall ? snapshot.racks(hall) : snapshot.racks();
+    return Boolean.parseBoolean(context.queryParam("storage"))
+        ? snapshot.withStorageRacks(racks)
+        : racks;
   }
 
   Night night(Context context) {
@@ -77,7 +79,7 @@ final class Lookups {
     List<PastEvacuation> past = leader.past();
     for (PastEvacuation record : past) {
       if (wanted.equals(Integer.toString(record.getNumber()))) {
-        return PastNights.snapshot(present.status().leader(), record).night();
+        return PastEvacuations.snapshot(present.status().leader(), record).night();
       }
     }
     int last = present.status().evacuation();

@@ -23,9 +23,9 @@ final class Membership {
   private final Backend backend;
   private final Leading leader;
   private final Bodies bodies;
-  private final Gate gate;
+  private final ApiGate gate;
 
-  Membership(Backend backend, Leading leader, Bodies bodies, Gate gate) {
+  Membership(Backend backend, Leading leader, Bodies bodies, ApiGate gate) {
     this.gate = gate;
     this.backend = backend;
     this.leader = leader;
@@ -36,32 +36,32 @@ final class Membership {
     Bodies.requireJson(context);
     // The log checks the sender of every other command.
     if (!backend.log().learnRevocations(POLL_WAIT)) {
-      throw new Refusal(
+      throw new HttpRefusal(
           HttpStatus.SERVICE_UNAVAILABLE,
           "It cannot reach a majority, so it cannot know who is revoked. Start or reconnect the"
               + " other schedulers; see `waves replicas`.");
     }
     gate.refuseIfRevoked(context);
-    EventLog.warn("vouched", "user", Gate.caller(context).name());
+    EventLog.warn("vouched", "user", ApiGate.caller(context).name());
     backend.log().vouch();
     return backend.replica();
   }
 
   /** The first read proves that this scheduler leads, and so has every acknowledged command. */
-  Route.Streamed backUp(Context context) throws IOException {
+  ApiRoute.Streamed backUp(Context context) throws IOException {
     Bodies.requireJson(context);
     leader.lastEvent();
     byte[] backup;
     try {
       backup = backend.log().backUp(leader::lastEvent);
     } catch (IOException e) {
-      throw new Refusal(
+      throw new HttpRefusal(
           HttpStatus.SERVICE_UNAVAILABLE, "No backup was made, so repeat it: " + e.getMessage());
     }
     gate.refuseIfRevoked(context);
-    EventLog.info("backed_up", "user", Gate.caller(context).name(), "bytes", backup.length);
+    EventLog.info("backed_up", "user", ApiGate.caller(context).name(), "bytes", backup.length);
     context.contentType(ContentType.APPLICATION_ZIP).result(backup);
-    return new Route.Streamed();
+    return new ApiRoute.Streamed();
   }
 
   Replica.Members replace(Context context) throws IOException {
@@ -77,7 +77,7 @@ final class Membership {
     }
     String dead = body.path("dead").asText();
     String id = body.path("id").asText();
-    EventLog.warn("replacing", "dead", dead, "new", id, "user", Gate.caller(context).name());
+    EventLog.warn("replacing", "dead", dead, "new", id, "user", ApiGate.caller(context).name());
     var members =
         backend
             .log()
@@ -85,11 +85,11 @@ final class Membership {
             .exceptionally(error -> {
               Throwable cause = Throwables.getRootCause(error);
               throw cause instanceof ReplicatedLog.NotReplaced
-                  ? new Refusal(HttpStatus.CONFLICT, "Not replaced: " + cause.getMessage())
-                  : new Refusal(
+                  ? new HttpRefusal(HttpStatus.CONFLICT, "Not replaced: " + cause.getMessage())
+                  : new HttpRefusal(
                       HttpStatus.SERVICE_UNAVAILABLE,
                       "The replacement may yet take effect, so repeat it: " + cause.getMessage());
             });
-    return new Replica.Members(Waits.await(members, REPLACE_WAIT));
+    return new Replica.Members(HttpWaits.await(members, REPLACE_WAIT));
   }
 }

@@ -20,12 +20,12 @@ final class OpenApi {
 
   private OpenApi() {}
 
-  static JsonNode describe(List<Route> routes) {
+  static JsonNode describe(List<ApiRoute> routes) {
     var api = new OpenApi();
     ObjectNode root = Json.MAPPER.createObjectNode().put("openapi", "3.1.0");
     root.putObject("info").put("title", "waves").put("version", "1");
     ObjectNode paths = root.putObject("paths");
-    for (Route route : routes) {
+    for (ApiRoute route : routes) {
       String method = route.method().name().toLowerCase(Locale.ROOT);
       api.operation(route, paths.putObject(route.path()).putObject(method));
     }
@@ -37,16 +37,16 @@ final class OpenApi {
     return root;
   }
 
-  private void operation(Route route, ObjectNode operation) {
+  private void operation(ApiRoute route, ObjectNode operation) {
     operation.put("summary", route.summary());
     ArrayNode security = operation.putArray("security");
-    if (route.access() != Route.Access.ANYONE) {
+    if (route.access() != ApiRoute.Access.ANYONE) {
       security.addObject().putArray("certificate");
     }
     if (route.access().reads() && !route.access().needsOperator()) {
       security.addObject().putArray("token");
     }
-    for (Route.Parameter parameter : route.parameters()) {
+    for (ApiRoute.Parameter parameter : route.parameters()) {
       operation
           .withArrayProperty("parameters")
           .addObject()

@@ -41,7 +41,7 @@ final class Quota {
 
   Share take(int amount) {
     if (!free.tryAcquire(amount)) {
-      throw new Refusal(HttpStatus.TOO_MANY_REQUESTS, refusal);
+      throw new HttpRefusal(HttpStatus.TOO_MANY_REQUESTS, refusal);
     }
     return new Share(() -> free.release(amount));
   }
@@ -53,7 +53,7 @@ final class Quota {
   synchronized Share takeFor(String client) {
     Semaphore from = free.availablePermits() > 0 || holders.contains(client) ? free : reserve;
     if (!from.tryAcquire()) {
-      throw new Refusal(HttpStatus.TOO_MANY_REQUESTS, refusal);
+      throw new HttpRefusal(HttpStatus.TOO_MANY_REQUESTS, refusal);
     }
     holders.add(client);
     return new Share(() -> {

@@ -33,8 +33,8 @@ import waves.scheduler.api.Status;
 import waves.scheduler.api.Transport;
 import waves.scheduler.api.VmDefinition;
 import waves.scheduler.api.VmStatus;
-import waves.scheduler.http.Route.Access;
-import waves.scheduler.http.Route.Parameter;
+import waves.scheduler.http.ApiRoute.Access;
+import waves.scheduler.http.ApiRoute.Parameter;
 
 /** The table of the API's operations, with who may call each and how many at once. */
 final class Routes {
@@ -48,30 +48,30 @@ final class Routes {
   private final Backend backend;
   private final Joining joining;
   private final Leading leader;
-  private final Steering steering;
+  private final CommandRoutes steering;
   private final Lookups lookups;
   private final EventStreams events;
   private final Membership membership;
-  private final Monitoring monitoring;
+  private final MonitoringRoutes monitoring;
 
   Routes(
       Backend backend,
       Transport forwarder,
-      Gate gate,
+      ApiGate gate,
       Joining joining,
       Supplier<String> processMetrics) {
     this.backend = backend;
     this.joining = joining;
     leader = new Leading(backend);
     var bodies = new Bodies(Runtime.getRuntime().maxMemory());
-    steering = new Steering(backend, leader, bodies);
+    steering = new CommandRoutes(backend, leader, bodies);
     lookups = new Lookups(leader);
     events = new EventStreams(backend, leader, forwarder, gate);
     membership = new Membership(backend, leader, bodies, gate);
-    monitoring = new Monitoring(backend, processMetrics);
+    monitoring = new MonitoringRoutes(backend, processMetrics);
   }
 
-  List<Route> all() {
+  List<ApiRoute> all() {
     var name = new Parameter("name", String.class, true);
     var state = new Parameter("state", VmStatus.State.class, false);
     return List.of(
@@ -116,7 +116,7 @@ final class Routes {
             FleetVm[].class,
             context -> lookups.fleet(context).vms(),
             filters(VmStatus.State.class, "app", "group")),
-        new Route(
+        new ApiRoute(
             GET,
             "/v1/definitions",
             "A VM's last definition on each host that has reported one to this scheduler. Ask every"
@@ -136,11 +136,13 @@ final class Routes {
         read(
             "/v1/racks",
             "The racks of the evacuation's hall, or of one that a drain empties, and which are safe"
-                + " to power off.",
+                + " to power off. With storage, also the evacuation's racks that hold storage and"
+                + " no host.",
             reads,
             RackStatus[].class,
             lookups::racks,
-            new Parameter("hall", String.class, false)),
+            new Parameter("hall", String.class, false),
+            new Parameter("storage", boolean.class, false)),
         read(
             "/v1/drains",
             "The evacuation, the open drains of hosts and the latest that have ended.",
@@ -227,7 +229,7 @@ final class Routes {
             null,
             Cpus.class,
             steering::cpus),
-        new Route(
+        new ApiRoute(
             GET,
             "/v1/replica",
             "This scheduler's own view of itself.",
@@ -249,7 +251,7 @@ final class Routes {
             Replica.Replacement.class,
             Replica.Members.class,
             membership::replace),
-        new Route(
+        new ApiRoute(
             POST,
             "/v1/backup",
             "A backup of the cluster, with every command that has been acknowledged.",
@@ -259,7 +261,7 @@ final class Routes {
             null,
             byte[].class,
             membership::backUp),
-        new Route(
+        new ApiRoute(
             POST,
             "/v1/join",
             "Certifies a host's key, by a token from `waves invite`.",
@@ -296,29 +298,29 @@ final class Routes {
         .toArray(Parameter[]::new);
   }
 
-  private static Route read(
+  private static ApiRoute read(
       String path,
       String summary,
       Quota quota,
       Class<?> response,
-      Route.Handler handler,
+      ApiRoute.Handler handler,
       Parameter... parameters) {
-    return new Route(
+    return new ApiRoute(
         GET, path, summary, Access.READ, quota, List.of(parameters), null, response, handler);
   }
 
-  private Route steer(
+  private ApiRoute steer(
       String path,
       String summary,
       @Nullable Class<?> request,
       Class<?> response,
-      Route.Handler handler) {
-    return new Route(
+      ApiRoute.Handler handler) {
+    return new ApiRoute(
         POST, path, summary, Access.STEER, commands, List.of(), request, response, handler);
   }
 
-  private Route probe(String path, String summary, Route.Handler handler) {
-    return new Route(
+  private ApiRoute probe(String path, String summary, ApiRoute.Handler handler) {
+    return new ApiRoute(
         GET, path, summary, Access.ANYONE, probes, List.of(), null, String.class, handler);
   }
 }

@@ -247,7 +247,7 @@ public final class CloudInventory implements CloudFollower.Source {
         .build();
   }
 
-  /** A stopped server keeps its room in Placement, though plans give it none. */
+  /** A stopped server keeps its room in Placement, whether or not the ledger has it as a VM. */
   private void followHosts(CloudChanges.Builder changes) {
     ListMultimap<String, Server> stopped = ArrayListMultimap.create();
     for (CloudVm vm : vms.values()) {

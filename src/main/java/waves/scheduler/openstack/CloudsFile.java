@@ -26,9 +26,9 @@ import org.yaml.snakeyaml.nodes.SequenceNode;
 import org.yaml.snakeyaml.nodes.Tag;
 import org.yaml.snakeyaml.reader.UnicodeReader;
 import waves.site.BadInput;
+import waves.site.CsvTable;
 import waves.site.Json;
 import waves.site.Problems;
-import waves.site.Table;
 
 /**
  * Finds one cloud's settings as OpenStack's own clients do. No message quotes a file's values.
@@ -119,7 +119,7 @@ public record CloudsFile(
   /** The parser's own message is left out, since it may quote a password. */
   private static JsonNode load(Path path) throws IOException {
     var problems = new Problems();
-    Table.readable(path, 1 << 20, problems);
+    CsvTable.readable(path, 1 << 20, problems);
     problems.throwIfAny();
     var options = new LoaderOptions();
     options.setMergeOnCompose(true);

@@ -40,9 +40,9 @@ public final class Nova implements Cloud {
   private final Ticker ticker;
   private final ComputeServices services;
   private final CloudInventory inventory;
-  private final Vacancies vacancies;
+  private final VacancyProofs vacancies;
   private final PortWatch ports;
-  private final LoadingCache<Long, Progress> progress;
+  private final LoadingCache<Long, ObservedBooking> progress;
 
   /** The records that were found to be open with nobody at work on them. */
   private final Set<String> abandoned = ConcurrentHashMap.newKeySet();
@@ -53,11 +53,11 @@ public final class Nova implements Cloud {
     ports = new PortWatch(cloud, ticker);
     services = new ComputeServices(cloud, ticker);
     inventory = new CloudInventory(cloud, ticker);
-    vacancies = new Vacancies(cloud, ticker, services, inventory);
+    vacancies = new VacancyProofs(cloud, ticker, services, inventory);
     progress =
         CacheBuilder.newBuilder()
             .maximumSize(20_000)
-            .build(CacheLoader.from(() -> new Progress(ticker)));
+            .build(CacheLoader.from(() -> new ObservedBooking(ticker)));
   }
 
   @Override
@@ -75,7 +75,7 @@ public final class Nova implements Cloud {
     if (booking.getUuid().isEmpty()) {
       return Standing.guestRefused("Nova lists no such server");
     }
-    Progress seen = progress.getUnchecked(booking.getId());
+    ObservedBooking seen = progress.getUnchecked(booking.getId());
     if (seen.isResting()) {
       return Standing.DONE;
     }
@@ -128,9 +128,9 @@ public final class Nova implements Cloud {
   private final class Move {
     private final Stopwatch spent = Stopwatch.createStarted(ticker);
     private final Booking booking;
-    private final Progress seen;
+    private final ObservedBooking seen;
     private final String path;
-    private final Migration newest;
+    private final NovaMigration newest;
     private final Reconciler reconciler;
 
     /** An earlier leader may have asked for it, unknown to this one. */
@@ -144,13 +144,13 @@ public final class Nova implements Cloud {
       user = cloud.user();
       seen = progress.getUnchecked(booking.getId());
       path = Server.path(booking.getUuid());
-      List<Migration> all = Migration.of(cloud, booking.getUuid());
+      List<NovaMigration> all = NovaMigration.of(cloud, booking.getUuid());
       newest = all.getFirst();
       if (seen.askedAfter >= 0 && seen.answer == 0) {
         seen.answer =
             all.stream()
                 .filter(one -> one.id() > seen.askedAfter && couldBeOwn(one))
-                .mapToLong(Migration::id)
+                .mapToLong(NovaMigration::id)
                 .min()
                 .orElse(0);
       }
@@ -174,16 +174,16 @@ public final class Nova implements Cloud {
       return seen.answer != 0 && newest.id() == seen.answer;
     }
 
-    private boolean couldBeOwn(Migration one) {
+    private boolean couldBeOwn(NovaMigration one) {
       return one.hasRouteOf(booking) && (one.user().isEmpty() || one.user().equals(user));
     }
 
     /** An earlier leader's request is known by its user, and by a time that another clock gave. */
-    private boolean isOwn(Migration one) {
+    private boolean isOwn(NovaMigration one) {
       return couldBeOwn(one)
           && (one.id() == seen.answer
               || (inherited
-                  && one.created().plus(Progress.PATIENCE).toEpochMilli()
+                  && one.created().plus(ObservedBooking.PATIENCE).toEpochMilli()
                       > booking.getBookedEpochMs()));
     }
 
@@ -391,7 +391,7 @@ public final class Nova implements Cloud {
         // The records were read one by one, so they count only if the server stood still meanwhile.
         if (!seen.isUnchangedFor(LAST_STEPS)
             || !server.equals(Server.find(cloud, server.id()))
-            || !newest.equals(Migration.of(cloud, server.id()).getFirst())) {
+            || !newest.equals(NovaMigration.of(cloud, server.id()).getFirst())) {
           return Standing.pending("Nova is still clearing up");
         }
         noteIfAbandoned();

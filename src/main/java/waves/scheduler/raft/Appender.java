@@ -55,7 +55,7 @@ final class Appender extends GrpcLogAppender {
 
   @Override
   public GrpcServicesImpl getServerRpc() {
-    return ((Transport.Rpc) getServer().getRaftServer().getServerRpc()).grpc();
+    return ((RaftTransport.Rpc) getServer().getRaftServer().getServerRpc()).grpc();
   }
 
   @Override

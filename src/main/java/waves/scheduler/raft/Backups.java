@@ -100,10 +100,10 @@ public final class Backups {
         written.add(Files.setOwner(Files.copy(entry, partial.resolve(entry.toString())), owner));
       }
       for (Path file : written) {
-        Snapshots.sync(file);
+        SnapshotFiles.sync(file);
       }
       Files.move(partial.resolve(id), folder, StandardCopyOption.ATOMIC_MOVE);
-      Snapshots.sync(data);
+      SnapshotFiles.sync(data);
     } finally {
       MoreFiles.deleteRecursively(partial, RecursiveDeleteOption.ALLOW_INSECURE);
     }

@@ -20,7 +20,7 @@ final class Elections {
   private final PeerHealth peerHealth;
   private final Vitals vitals;
   private final Tenure tenure;
-  private final Intake intake;
+  private final RaftIntake intake;
   private final LongSupplier appliedIndex;
   private final Succession succession;
   private long termAtStart = -1;
@@ -32,7 +32,7 @@ final class Elections {
       PeerHealth peerHealth,
       Vitals vitals,
       Tenure tenure,
-      Intake intake,
+      RaftIntake intake,
       LongSupplier appliedIndex) {
     this.appliedIndex = appliedIndex;
     this.intake = intake;

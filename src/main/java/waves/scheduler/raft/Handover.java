@@ -1,5 +1,6 @@
 package waves.scheduler.raft;
 
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import waves.scheduler.raft.wire.Fitness;
@@ -29,6 +30,16 @@ final class Handover {
 
   private static final long FEW_AGENTS_MS = 30_000;
 
+  /**
+   * After a restart or a healed partition, agents reach every replica over many seconds. They reach
+   * the busy leader last, whichever replica that is, so a handover would only start the race again.
+   * Agents count as still arriving until no replica has gained one for this long.
+   */
+  private static final long ARRIVING_MS = 5_000;
+
+  private final Map<String, Integer> followersAgents = new HashMap<>();
+  private int ownAgents = Integer.MAX_VALUE;
+  private long arrivingUntilMs = Long.MIN_VALUE;
   private long outdoneSinceMs = Long.MAX_VALUE;
 
   /**
@@ -37,15 +48,35 @@ final class Handover {
    * @param followers the fresh reports of the others, by id
    */
   Optional<String> reason(Fitness own, Map<String, Report> followers, long nowMs) {
+    watchArrivals(own, followers, nowMs);
     var better =
         followers.entrySet().stream().filter(each -> outdoes(each.getValue(), own)).toList();
     outdoneSinceMs = better.isEmpty() ? Long.MAX_VALUE : Math.min(outdoneSinceMs, nowMs);
     // A follower that is not eager is still replaying, may not stand, or has lately stepped down.
     return better.stream()
         .filter(each -> each.getValue().getEager())
-        .filter(each -> nowMs - outdoneSinceMs >= patienceMs(each.getValue().getFitness(), own))
+        .filter(each -> hasWaitedEnough(each.getValue().getFitness(), own, nowMs))
         .findFirst()
         .map(each -> describe(each.getKey(), each.getValue().getFitness(), own));
+  }
+
+  private void watchArrivals(Fitness own, Map<String, Report> followers, long nowMs) {
+    boolean gained = own.getAgents() > ownAgents;
+    ownAgents = own.getAgents();
+    for (var each : followers.entrySet()) {
+      int agents = each.getValue().getFitness().getAgents();
+      Integer before = followersAgents.put(each.getKey(), agents);
+      gained |= before != null && agents > before;
+    }
+    if (gained) {
+      arrivingUntilMs = nowMs + ARRIVING_MS;
+    }
+  }
+
+  /** Arrivals lengthen the wait only so far, since an agent that keeps reconnecting never ends. */
+  private boolean hasWaitedEnough(Fitness better, Fitness own, long nowMs) {
+    boolean mayCatchUp = nowMs < arrivingUntilMs && !isSicker(own, better);
+    return nowMs - outdoneSinceMs >= (mayCatchUp ? FEW_AGENTS_MS : patienceMs(better, own));
   }
 
   /** Whether some follower seemed fitter at the last tick, so that fresh reports are wanted. */

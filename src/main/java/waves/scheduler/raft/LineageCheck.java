@@ -32,7 +32,7 @@ final class LineageCheck {
   /** Peers whose logs have forked from this one, and whose disks are no less proved. */
   private final Set<String> forked = ConcurrentHashMap.newKeySet();
 
-  private final Claims claims = new Claims();
+  private final ReplicaIdClaims claims = new ReplicaIdClaims();
 
   LineageCheck(
       String self,
@@ -51,7 +51,7 @@ final class LineageCheck {
     this.onFailure = onFailure;
   }
 
-  Claims claims() {
+  ReplicaIdClaims claims() {
     return claims;
   }
 

@@ -125,7 +125,7 @@ final class LocalRaft implements TermHistory.Log {
   }
 
   AppendLinks appendLinks() {
-    return ((Transport.Rpc) server().getServerRpc()).links();
+    return ((RaftTransport.Rpc) server().getServerRpc()).links();
   }
 
   long syncedIndex() {

@@ -54,8 +54,8 @@ public final class RatisLog implements ReplicatedLog {
   private final LineageCheck lineageCheck;
   private final SharedRevocations revocations;
   private final Peers peers;
-  private final Delivery delivery;
-  private final Machine machine;
+  private final ListenerCalls delivery;
+  private final LogStateMachine machine;
   private final RaftServer server;
   private final Stall stall = new Stall();
 
@@ -85,15 +85,16 @@ public final class RatisLog implements ReplicatedLog {
     lineageCheck = new LineageCheck(id, folder, raft, identity, terms, guard, this::fail);
     revocations = new SharedRevocations(listener, config.credentials(), folder);
     this.listener = listener;
-    delivery = new Delivery(listener, raft);
+    delivery = new ListenerCalls(listener, raft);
     submitter = new Submitter(raft, delivery);
     tenure = new Tenure(raft, peerHealth, vitals, submitter, delivery);
-    var snapshots = new Snapshots(folder);
+    var snapshots = new SnapshotFiles(folder);
     int snapshotEveryEntries = config.snapshotEveryEntries();
     machine =
-        new Machine(raft, guard, terms, delivery, snapshots, snapshotEveryEntries, this::fail);
-    var newcomers = new Newcomers(raft);
-    var intake = new Intake(raft, snapshots, newcomers, machine::installing);
+        new LogStateMachine(
+            raft, guard, terms, delivery, snapshots, snapshotEveryEntries, this::fail);
+    var newcomers = new NewMemberVotes(raft);
+    var intake = new RaftIntake(raft, snapshots, newcomers, machine::installing);
     elections =
         new Elections(
             id,
@@ -108,7 +109,7 @@ public final class RatisLog implements ReplicatedLog {
 
     RaftProperties properties =
         RatisSettings.properties(config.listen(), folder, snapshotEveryEntries);
-    RaftConfigKeys.Rpc.setType(properties, new Transport());
+    RaftConfigKeys.Rpc.setType(properties, new RaftTransport());
     Parameters parameters = new Parameters();
     GrpcConfigKeys.TLS.setConf(
         parameters, RatisSettings.tls(config.credentials(), peer -> peer.role() == Role.SCHEDULER));
@@ -117,9 +118,9 @@ public final class RatisLog implements ReplicatedLog {
         (builder, _) ->
             builder
                 .addService(peers.service())
-                .intercept(new Gate(id, guard, identity, revocations)));
+                .intercept(new RaftGate(id, guard, identity, revocations)));
     var votes = new VoteRequests(raft, guard, peers, elections, identity, newcomers);
-    Transport.provide(parameters, votes, peers, intake, identity);
+    RaftTransport.provide(parameters, votes, peers, intake, identity);
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(id))

@@ -21,8 +21,8 @@ record StoredMessage<M extends MessageLite>(Path file, Parser<M> parser) {
 
   void write(M message) throws IOException {
     Path draft = file.resolveSibling(file.getFileName() + ".draft");
-    Snapshots.sync(Files.write(draft, message.toByteArray()));
+    SnapshotFiles.sync(Files.write(draft, message.toByteArray()));
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-    Snapshots.sync(file.resolveSibling("."));
+    SnapshotFiles.sync(file.resolveSibling("."));
   }
 }

@@ -28,7 +28,7 @@ final class Submitter implements AutoCloseable {
   private record Aside(long name, byte[] entry) {}
 
   private final LocalRaft raft;
-  private final Delivery delivery;
+  private final ListenerCalls delivery;
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("log-submit").factory());
   private final AtomicInteger pendingEntries = new AtomicInteger();
@@ -40,7 +40,7 @@ final class Submitter implements AutoCloseable {
   private final Queue<Aside> asides = new ArrayDeque<>();
   private CompletableFuture<Boolean> latest = CompletableFuture.completedFuture(true);
 
-  Submitter(LocalRaft raft, Delivery delivery) {
+  Submitter(LocalRaft raft, ListenerCalls delivery) {
     this.raft = raft;
     this.delivery = delivery;
   }

@@ -43,7 +43,7 @@ final class Tenure {
   private final PeerHealth peerHealth;
   private final Vitals vitals;
   private final Submitter submitter;
-  private final Delivery delivery;
+  private final ListenerCalls delivery;
   private long term;
   private long sinceMs;
   private int ticksWithoutMajority;
@@ -65,7 +65,7 @@ final class Tenure {
       PeerHealth peerHealth,
       Vitals vitals,
       Submitter submitter,
-      Delivery delivery) {
+      ListenerCalls delivery) {
     this.vitals = vitals;
     this.submitter = submitter;
     this.delivery = delivery;

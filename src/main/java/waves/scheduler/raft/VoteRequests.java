@@ -30,7 +30,7 @@ final class VoteRequests {
   private final Peers peers;
   private final Elections elections;
   private final DiskIdentity identity;
-  private final Newcomers newcomers;
+  private final NewMemberVotes newcomers;
   private @Nullable Election election;
 
   VoteRequests(
@@ -39,7 +39,7 @@ final class VoteRequests {
       Peers peers,
       Elections elections,
       DiskIdentity identity,
-      Newcomers newcomers) {
+      NewMemberVotes newcomers) {
     this.identity = identity;
     this.newcomers = newcomers;
     this.elections = elections;

@@ -56,7 +56,10 @@ final class Caveats {
   }
 
   List<Caveat> list(
-      Errand errand, List<Status.Split> splits, List<DrainStatus> drains, DiskStatus disks) {
+      EvacuationProgress errand,
+      List<Status.Split> splits,
+      List<DrainStatus> drains,
+      DiskStatus disks) {
     ofVms(errand, splits);
     if (state == State.MOVING && facts.outlook().isStalled()) {
       add(Kind.STALLED, vms.waiting() + vms.moving(), "VM", "stalled", false, List.of());
@@ -88,7 +91,7 @@ final class Caveats {
     return List.copyOf(found);
   }
 
-  private void ofVms(Errand errand, List<Status.Split> splits) {
+  private void ofVms(EvacuationProgress errand, List<Status.Split> splits) {
     add(Kind.CANCELLED, errand.givenUp(), "VM", "cancelled", false, List.of());
     // A pause with no evacuation is not idle, and yet nothing is meant to leave the hall.
     boolean asked = state != State.IDLE && (state != State.PAUSED || vms.due() > 0);
@@ -184,22 +187,19 @@ final class Caveats {
         reasons);
   }
 
-  /** By rack, why one that has only storage, and so no row, must stay on in an emptied hall. */
+  /** By rack, why one that has only storage must stay on in an emptied hall. */
   private Map<String, String> racksOfStoresInUse() {
     Map<String, String> reasons = new TreeMap<>();
     if (state != State.DONE || !facts.emptying().getWholeHall()) {
       return reasons;
     }
-    facts
-        .stores()
-        .forEach((store, finding) -> {
-          if (!finding.isClear()) {
-            store
-                .racks()
-                .forEach(rack -> reasons.put(rack, "in %s, %s".formatted(rack, finding.reason())));
+    new StorageRacks(facts, sheet.racks())
+        .uses()
+        .forEach((rack, use) -> {
+          if (!use.isClear()) {
+            reasons.put(rack, "in %s, %s".formatted(rack, use.reason()));
           }
         });
-    sheet.racks().forEach(rack -> reasons.remove(rack.rack()));
     return reasons;
   }
 

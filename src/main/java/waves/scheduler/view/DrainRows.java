@@ -18,16 +18,16 @@ import waves.control.leader.poweroff.Evidence;
 import waves.control.leader.storage.Finding;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.ProgramRuns;
-import waves.control.ledger.rows.Demand;
 import waves.control.ledger.rows.DrainPauses;
-import waves.control.ledger.rows.HostDrains;
+import waves.control.ledger.rows.NamedRequests;
+import waves.control.ledger.rows.RankedRequest;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.ProgramRun;
 import waves.control.proto.Request;
 import waves.control.proto.Scope;
 import waves.planner.work.Goal;
-import waves.report.Figures;
 import waves.report.Notice;
+import waves.report.ReportFigures;
 import waves.scheduler.api.Action;
 import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.DrainStatus.DrainedHost;
@@ -96,7 +96,7 @@ final class DrainRows {
     }
     Long outEmptyMs = state == State.RUNNING ? outEmptyEpochMs(vms) : null;
     Long forecast = outEmptyMs == null ? null : forecastEpochMs(drain, outEmptyMs);
-    long deadline = HostDrains.deadlineEpochMs(drain);
+    long deadline = NamedRequests.deadlineEpochMs(drain);
     Long endMs = endEpochMs(drain, left);
     long earliestEndMs =
         hasEmptiedAll(drain)
@@ -124,7 +124,7 @@ final class DrainRows {
         deadline != 0 && (earliestEndMs > deadline || !stuck.isEmpty() || !risks.isEmpty()),
         List.copyOf(drain.getToHallsList()),
         drain.getAtOnce(),
-        HostDrains.emptiesAll(drain, drain.getSubject().getHall())
+        NamedRequests.emptiesAll(drain, drain.getSubject().getHall())
             ? drain.getSubject().getHall()
             : null,
         Stream.of(at(Stage.BACK, back(drain)), out, at(Stage.WAITING, drain.getWaitingList()))
@@ -160,7 +160,7 @@ final class DrainRows {
       return "it did not %s %s"
           .formatted(
               drain.getKind() == Request.Kind.RETURN ? "bring back" : "move",
-              Figures.count(drain.getVmsGivenUp()));
+              ReportFigures.count(drain.getVmsGivenUp()));
     }
     int hosts = drain.getGivenUp() + (drain.getEndedEpochMs() == 0 ? drain.getDroppedCount() : 0);
     List<String> undone = new ArrayList<>();
@@ -168,7 +168,7 @@ final class DrainRows {
       undone.add("it did not empty %,d of its hosts".formatted(hosts));
     }
     if (drain.getNotPutBack() > 0) {
-      undone.add("it did not put back " + Figures.count(drain.getNotPutBack()));
+      undone.add("it did not put back " + ReportFigures.count(drain.getNotPutBack()));
     }
     return Strings.emptyToNull(String.join(", and ", undone));
   }
@@ -176,7 +176,7 @@ final class DrainRows {
   private static String lost(Request drain) {
     return "%s died before the drain had moved %s: %s. See `waves status`"
         .formatted(
-            Figures.count(drain.getVmsLost()),
+            ReportFigures.count(drain.getVmsLost()),
             drain.getVmsLost() == 1 ? "it" : "them",
             Notice.names(drain.getFirstLostList(), drain.getVmsLost()));
   }
@@ -300,7 +300,8 @@ final class DrainRows {
                 null,
                 false,
                 vms.stream()
-                    .flatMap(vm -> requireNonNull(vm.first(Demand.Kind.MOVE_BACK)).halls().stream())
+                    .flatMap(vm ->
+                        requireNonNull(vm.first(RankedRequest.Kind.MOVE_BACK)).halls().stream())
                     .distinct()
                     .toList(),
                 0,
@@ -321,7 +322,7 @@ final class DrainRows {
         boolean isOwn =
             asked
                 && vm.goalHall().equals(rows.fromHall()) == back
-                && (back || Errand.isOf(named, facts.isOnlyAReturn(), vm));
+                && (back || EvacuationProgress.isOf(named, facts.isOnlyAReturn(), vm));
         (isOwn ? own : others).add(vm);
       }
     }

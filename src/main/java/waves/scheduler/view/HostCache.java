@@ -13,9 +13,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import waves.control.leader.LeaderView;
-import waves.control.ledger.Census;
-import waves.control.ledger.Definitions;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.ListingCheck;
+import waves.control.ledger.ShutOffDefinitions;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.AgentState;
 import waves.control.proto.Guest;
@@ -155,7 +155,7 @@ final class HostCache {
     List<Status.Stray> strays = List.of();
     Set<String> found = Set.of();
     if (listing != null && view.reachable(name)) {
-      List<Guest> unexplained = Census.unexplained(ledger, name, listing);
+      List<Guest> unexplained = ListingCheck.unexplained(ledger, name, listing);
       found = unexplained.isEmpty() ? found : found(ledger, name, listing);
       strays = strays(ledger, name, unexplained, found);
     }
@@ -167,12 +167,12 @@ final class HostCache {
         listing,
         strays,
         found.size(),
-        new Definitions(ledger).staying(name, listing));
+        new ShutOffDefinitions(ledger).staying(name, listing));
   }
 
   /** The guests that the leader is about to log as VMs of this host. */
   private static Set<String> found(Ledger ledger, String host, Listing listing) {
-    return Census.compare(ledger, host, listing) instanceof Reconcile record
+    return ListingCheck.compare(ledger, host, listing) instanceof Reconcile record
         ? record.getFoundList().stream().map(Guest::getVm).collect(toSet())
         : Set.of();
   }

@@ -4,8 +4,8 @@ import com.google.common.collect.Comparators;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import waves.report.Figures;
 import waves.report.Report.Tone;
+import waves.report.ReportFigures;
 import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.Status;
 import waves.scheduler.api.Status.State;
@@ -18,6 +18,7 @@ import waves.scheduler.api.Verdict.Outcome;
 /**
  * Gives the {@link Verdict}. Nothing else decides whether an evacuation is done, or green.
  *
+ * @param stalledInTime the work has stalled, and the deadline has yet to pass
  * @param forecast there is both a forecast and a deadline to hold it against
  * @param givenUp how many VMs a cancel has left in the hall
  * @param troubles what is wrong now, the worst first. The first gives the headline
@@ -29,6 +30,7 @@ record Judge(
     State state,
     Status.Counts vms,
     boolean late,
+    boolean stalledInTime,
     boolean forecast,
     int givenUp,
     List<Trouble> troubles,
@@ -179,7 +181,8 @@ record Judge(
   private static Headline stillDraining(DrainStatus drain) {
     if (drain.blocked() > 0) {
       return new Headline(
-          Tone.ALARM, Words.of(drain).doing + "; " + Figures.count(drain.blocked()) + " blocked");
+          Tone.ALARM,
+          Words.of(drain).doing + "; " + ReportFigures.count(drain.blocked()) + " blocked");
     } else if (drain.late()) {
       return new Headline(Tone.ALARM, Words.of(drain).doing + "; behind the deadline");
     }
@@ -194,13 +197,16 @@ record Judge(
 
   private Headline moving() {
     if (vms.blocked() > 0) {
-      return new Headline(Tone.ALARM, "Moving; " + Figures.count(vms.blocked()) + " blocked");
+      return new Headline(Tone.ALARM, "Moving; " + ReportFigures.count(vms.blocked()) + " blocked");
     } else if (late && vms.unheard() > 0) {
-      return new Headline(Tone.ALARM, "Silent agents hold up " + Figures.count(vms.unheard()));
+      return new Headline(
+          Tone.ALARM, "Silent agents hold up " + ReportFigures.count(vms.unheard()));
     } else if (late) {
-      return new Headline(Tone.ALARM, "Behind the deadline");
+      return stalledInTime
+          ? new Headline(Tone.WARNING, "No forecast; deadline at risk")
+          : new Headline(Tone.ALARM, "Behind the deadline");
     } else if (held > 0) {
-      return new Headline(Tone.WARNING, "Moving; " + Figures.count(held) + " held up");
+      return new Headline(Tone.WARNING, "Moving; " + ReportFigures.count(held) + " held up");
     }
     return forecast ? new Headline(Tone.GOOD, "On time") : new Headline(Tone.PLAIN, "Moving");
   }

@@ -15,8 +15,8 @@ import waves.control.ledger.Ledger;
 import waves.control.proto.AgentState;
 import waves.control.proto.Listing;
 import waves.control.proto.Step;
+import waves.planner.api.AttemptView;
 import waves.planner.api.Dispatcher;
-import waves.planner.api.Move;
 import waves.planner.cost.Impediments;
 
 /** The ledger and the moves under way. Only the decision loop may look at them. */
@@ -24,7 +24,7 @@ record LiveState(
     Ledger ledger,
     @Nullable Dispatcher dispatcher,
     double nowS,
-    Collection<Move> moves,
+    Collection<AttemptView> moves,
     List<LeaderView.Unsettled> unsettled,
     List<LeaderView.LinkLeases> links,
     Map<String, Double> slowHosts,

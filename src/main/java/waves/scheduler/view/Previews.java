@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 import waves.control.flows.TrafficEstimate;
 import waves.control.leader.LeaderView;
 import waves.control.ledger.Supposition;
-import waves.control.ledger.rows.HostDrains;
+import waves.control.ledger.rows.NamedRequests;
 import waves.control.proto.Command;
 import waves.control.proto.Rebalance;
 import waves.control.proto.Request;
@@ -81,7 +81,7 @@ public final class Previews {
               new PlanInput(rest, known.writes(), known.links()),
               pastMoves,
               request.getWaitingList(),
-              HostDrains.atOnce(request),
+              NamedRequests.atOnce(request),
               request.getPutBack());
       held.addAll(drain.blocked());
       return new Preview(drain.moves(), held, drain.turns(), drain.timeS(), drain.halls());

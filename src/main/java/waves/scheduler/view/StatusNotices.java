@@ -162,7 +162,8 @@ final class StatusNotices {
           };
       if (stays && vm.hall().equals(status.fromHall())) {
         byKind
-            .computeIfAbsent(NightReport.stateWord(vm, status.fromHall()), _ -> new ArrayList<>())
+            .computeIfAbsent(
+                EvacuationReport.stateWord(vm, status.fromHall()), _ -> new ArrayList<>())
             .add(vm);
       }
     }

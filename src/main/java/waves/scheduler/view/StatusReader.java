@@ -16,14 +16,14 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.LeaderView;
-import waves.control.ledger.Definitions;
 import waves.control.ledger.FailedChecks;
 import waves.control.ledger.FinishedTimes;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.FurtherHalls;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.LedgerSnapshots;
 import waves.control.ledger.PowerOff;
-import waves.control.ledger.Snapshots;
+import waves.control.ledger.ShutOffDefinitions;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmTable;
 import waves.control.proto.AgentState;
@@ -35,8 +35,8 @@ import waves.control.proto.Outcome;
 import waves.control.proto.Request;
 import waves.control.proto.Snapshot;
 import waves.control.proto.SplitState;
+import waves.planner.api.AttemptView;
 import waves.planner.api.Dispatcher;
-import waves.planner.api.Move;
 import waves.planner.api.Outlook;
 import waves.planner.cost.Exclusives;
 import waves.planner.cost.Impediments;
@@ -121,7 +121,7 @@ public final class StatusReader {
         leaderFacts.schedulers(),
         Maps.toMap(
             Iterables.transform(ledger.outsiders(), AgentState::getHost),
-            host -> new Definitions(ledger).staying(host, null)),
+            host -> new ShutOffDefinitions(ledger).staying(host, null)),
         stocked ? ledger.fleet().programsFailed() : List.of(),
         stocked ? FailedChecks.inWords(ledger) : Map.of(),
         stocked ? ledger.fleet().unchecked() : List.of(),
@@ -227,7 +227,7 @@ public final class StatusReader {
 
   /** The rest of the work, for another thread. */
   public Supplier<LedgerCopy> ledgerCopy() {
-    Supplier<Snapshot> whole = Snapshots.begin(ledger);
+    Supplier<Snapshot> whole = LedgerSnapshots.begin(ledger);
     Map<String, Impediment> guests = new TreeMap<>(view.impediments().guests());
     // The copy has what its files declare, and new files may take that back.
     guests
@@ -252,7 +252,8 @@ public final class StatusReader {
     return () ->
         new LedgerCopy(
             epochMs,
-            Base64.getEncoder().encodeToString(Snapshots.forPlanning(whole.get()).toByteArray()),
+            Base64.getEncoder()
+                .encodeToString(LedgerSnapshots.forPlanning(whole.get()).toByteArray()),
             findings(guests),
             findings(view.impediments().hosts()),
             outgrown,
@@ -342,7 +343,7 @@ public final class StatusReader {
 
   /** By VM. An attempt that still holds its guest outranks a later one. */
   private Map<String, OpenAttempt> flights(Predicate<String> wanted) {
-    Map<Long, Move> moves = new HashMap<>();
+    Map<Long, AttemptView> moves = new HashMap<>();
     view.moves().stream()
         .filter(move -> wanted.test(move.vm().name()))
         .forEach(move -> moves.put(move.attempt(), move));
@@ -369,7 +370,7 @@ public final class StatusReader {
         && !vm.host().name().equals(attempt.getSource());
   }
 
-  private OpenAttempt flight(LeaderView.Unsettled one, @Nullable Move move) {
+  private OpenAttempt flight(LeaderView.Unsettled one, @Nullable AttemptView move) {
     Attempt attempt = one.attempt();
     double stoppedForS = one.stoppedForS();
     if (attempt.getOutcome() == Outcome.COMMITTED) {
@@ -393,7 +394,7 @@ public final class StatusReader {
             move == null ? 0 : move.memoryBytesPerS(),
             move == null ? 0 : move.throttle(),
             stoppedForS);
-    boolean ordered = move != null && move.stage() == Move.Stage.SWITCHING;
+    boolean ordered = move != null && move.stage() == AttemptView.Stage.SWITCHING;
     return new OpenAttempt(
         attempt,
         one.source(),

@@ -97,7 +97,7 @@ public final class StatusSnapshot {
   private final Supplier<DrainRows> drainRows = Suppliers.memoize(this::judgeDrains);
   private final Supplier<Status> status = Suppliers.memoize(this::summarise);
   private final Supplier<Report> report =
-      Suppliers.memoize(() -> NightReport.of(night(involved())));
+      Suppliers.memoize(() -> EvacuationReport.of(night(involved())));
 
   StatusSnapshot(Facts facts, VmIndex index) {
     this.facts = facts;
@@ -146,7 +146,7 @@ public final class StatusSnapshot {
             .filter(point -> whileOpen.test(point.getEpochMs()))
             .map(ApiRecords::point)
             .toList();
-    return NightReport.ofDrain(
+    return EvacuationReport.ofDrain(
         drainRows.get().row(drain),
         drain.getEndedEpochMs() == 0 && drain.getSubject().getWholeHall()
             ? racks(drain.getSubject().getHall())
@@ -201,8 +201,23 @@ public final class StatusSnapshot {
             : DrainedRacks.of(hall, status().drains(), hosts()));
   }
 
+  /** These racks of one hall, and then those of its racks that hold only storage. */
+  public List<RackStatus> withStorageRacks(List<RackStatus> racks) {
+    String hall = facts.rows().fromHall();
+    if (racks.isEmpty() || !racks.getFirst().hosts().getFirst().hall().equals(hall)) {
+      return racks;
+    }
+    return Stream.concat(
+            racks.stream(),
+            new StorageRacks(facts, racks)
+                .all().stream().map(rack -> rack.with(hall, facts.schedulers())))
+        .toList();
+  }
+
   private List<RackStatus> withSchedulers(List<RackStatus> racks) {
-    return racks.stream().map(rack -> rack.with(facts.schedulers())).toList();
+    return racks.stream()
+        .map(rack -> rack.with(rack.hosts().getFirst().hall(), facts.schedulers()))
+        .toList();
   }
 
   public List<VmStatus> vms() {
@@ -302,10 +317,10 @@ public final class StatusSnapshot {
     VmCounts tally = index.tally(facts.vms(), rows);
     Status.Counts counts = tally.counts();
     State state = state(counts);
-    Errand errand =
+    EvacuationProgress errand =
         facts.returnsUnswapped()
-            ? Errand.ofReturn(involved(), rows)
-            : Errand.of(
+            ? EvacuationProgress.ofReturn(involved(), rows)
+            : EvacuationProgress.of(
                 settings, facts.emptying(), facts.isOnlyAReturn(), this::involved, rows, tally);
     Long earliest = earliestFinishEpochMs(state, tally, errand);
     double maxSplitS = site == null ? 0 : site.limits().maxSplitS();
@@ -332,6 +347,7 @@ public final class StatusSnapshot {
             state,
             counts,
             late,
+            facts.outlook().isStalled() && rows.epochMs() <= settings.getDeadlineEpochMs(),
             finish != null && settings.getDeadlineEpochMs() != 0,
             errand.givenUp(),
             Troubles.of(facts, state, tally, hosts(), drains),
@@ -424,7 +440,8 @@ public final class StatusSnapshot {
   }
 
   /** For a paused evacuation, as if it were resumed now. */
-  private @Nullable Long earliestFinishEpochMs(State state, VmCounts tally, Errand errand) {
+  private @Nullable Long earliestFinishEpochMs(
+      State state, VmCounts tally, EvacuationProgress errand) {
     Outlook outlook = facts.outlook();
     Status.Counts counts = tally.counts();
     if (state == State.DONE) {
@@ -451,7 +468,7 @@ public final class StatusSnapshot {
             .anyMatch(flight -> rows.silent().contains(flight.attempt().getDestination()));
   }
 
-  private boolean late(Errand errand, @Nullable Long finishEpochMs) {
+  private boolean late(EvacuationProgress errand, @Nullable Long finishEpochMs) {
     long deadline = facts.settings().getDeadlineEpochMs();
     if (deadline == 0) {
       return false;

@@ -8,8 +8,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.EventRecord;
-import waves.report.Figures;
 import waves.report.Notice;
+import waves.report.ReportFigures;
 import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.Status;
@@ -49,7 +49,9 @@ final class Troubles {
     if (!facts.rows().silent().isEmpty()) {
       troubles.silent(hosts);
     }
+    // A forecast can be missing for a moment after a command, so wait for the stall's event.
     if (facts.outlook().isStalled()
+        && !troubles.announced(EventRecord.Trouble.STALLED).isEmpty()
         && (state == Status.State.MOVING
             || drains.stream()
                 .anyMatch(
@@ -72,7 +74,7 @@ final class Troubles {
     add(
         Kind.RUNS_TWICE,
         Lists.transform(told, EventRecord::getVm),
-        Figures.count(told.size()) + " running on two hosts",
+        ReportFigures.count(told.size()) + " running on two hosts",
         ("VM %s runs on host %s, and %s. Two copies can corrupt a disk that they share. Find out"
                 + " which copy its users reach, and power off the other one on its host.")
             .formatted(quote(first.getVm()), quote(first.getHost()), first.getReason()),
@@ -94,7 +96,9 @@ final class Troubles {
     add(
         Kind.STOPPED,
         Lists.transform(stopped, VmStatus::vm),
-        Figures.count(stopped.size()) + " not running" + (unheard ? ", as far as is known" : ""),
+        ReportFigures.count(stopped.size())
+            + " not running"
+            + (unheard ? ", as far as is known" : ""),
         "A move has stopped VM %s for longer than its downtime limit. %s"
             .formatted(quote(first.vm()), first.reason()),
         first.fix());
@@ -109,11 +113,12 @@ final class Troubles {
         new Trouble(
             Kind.LOST,
             count,
-            Figures.count(count) + " lost",
+            ReportFigures.count(count) + " lost",
             ("%s ended with a host or around a move, and %s nowhere: %s. Start each again on any"
                  + " host, with the XML from `waves definition VM`, or confirm that it is meant to"
                  + " be gone.")
-                .formatted(Figures.count(count), count == 1 ? "runs" : "run", quoted(names, count)),
+                .formatted(
+                    ReportFigures.count(count), count == 1 ? "runs" : "run", quoted(names, count)),
             Shell.option("waves resolve --gone", names.getFirst()),
             List.copyOf(names)));
   }
@@ -121,13 +126,13 @@ final class Troubles {
   private void paused(int vmsLeft, List<DrainStatus> drains) {
     List<String> held = new ArrayList<>();
     if (vmsLeft > 0) {
-      held.add("the evacuation has %s left".formatted(Figures.count(vmsLeft)));
+      held.add("the evacuation has %s left".formatted(ReportFigures.count(vmsLeft)));
     }
     for (DrainStatus drain : drains) {
       if (drain.state() == DrainStatus.State.PAUSED) {
         held.add(
             "%s %s has %s left"
-                .formatted(drain.noun(), quote(drain.name()), Figures.count(drain.left())));
+                .formatted(drain.noun(), quote(drain.name()), ReportFigures.count(drain.left())));
       }
     }
     String since =
@@ -170,7 +175,7 @@ final class Troubles {
                 + " `waves definition VM`.")
             .formatted(
                 quoted(names, names.size()),
-                vms == 0 ? "" : ", so %s there may be down".formatted(Figures.count(vms))),
+                vms == 0 ? "" : ", so %s there may be down".formatted(ReportFigures.count(vms))),
         null);
   }
 

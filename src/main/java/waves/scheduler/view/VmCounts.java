@@ -211,7 +211,7 @@ final class VmCounts {
     switch (state) {
       case GONE -> {
         // A night stays late though the VM that made it so has since ended.
-        noteLeft(vm.host().hall(), Errand.switchedEpochMs(vm));
+        noteLeft(vm.host().hall(), EvacuationProgress.switchedEpochMs(vm));
         if (!vm.deleted()) {
           goneVms++;
           if (vm.observed().getPresence() == Presence.LOST && lostVms++ < MOST_LISTED) {
@@ -226,7 +226,7 @@ final class VmCounts {
       }
       case STAYING, EXCLUDED, CANCELLED, MOVED -> {
         strandedVms += isStranded(vm, state, rows.fromHall()) ? 1 : 0;
-        countSettled(state, vm.host().hall(), bytes, Errand.switchedEpochMs(vm));
+        countSettled(state, vm.host().hall(), bytes, EvacuationProgress.switchedEpochMs(vm));
       }
       case WAITING -> enqueue(queue(rows.waiting(vm), vm), bytes);
       case BLOCKED -> {

@@ -254,7 +254,7 @@ final class VmIndex {
               plain,
               vm.host().hall(),
               vm.vm().memoryBytes(),
-              Errand.switchedEpochMs(vm));
+              EvacuationProgress.switchedEpochMs(vm));
       involved.put(vm.id(), row);
       if (plain && state == State.WAITING) {
         queued.put(vm.id(), row);

@@ -10,9 +10,9 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Journeys;
-import waves.control.ledger.rows.Demand;
-import waves.control.ledger.rows.Demand.Hold;
-import waves.control.ledger.rows.Demand.Kind;
+import waves.control.ledger.rows.RankedRequest;
+import waves.control.ledger.rows.RankedRequest.Hold;
+import waves.control.ledger.rows.RankedRequest.Kind;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmState.Absentee;
 import waves.control.proto.GuestState;
@@ -215,7 +215,7 @@ record VmRows(
     State state = state(vm);
 
     Reason reason = withheld.explain(vm, reason(vm, state));
-    if (ofDrains(vm).findFirst().orElse(null) instanceof Demand drain) {
+    if (ofDrains(vm).findFirst().orElse(null) instanceof RankedRequest drain) {
       reason =
           new Reason(
               drain.kind() == Kind.MOVE_BACK && vm.move().isTargeted() && vm.present()
@@ -327,11 +327,11 @@ record VmRows(
     return Shell.option("waves drain --retry", vm.name());
   }
 
-  private static Stream<Demand> ofDrains(VmState vm) {
+  private static Stream<RankedRequest> ofDrains(VmState vm) {
     return vm.besideEvacuation().stream().filter(request -> request.drain() != 0);
   }
 
-  private String nameOf(Demand ofDrain) {
+  private String nameOf(RankedRequest ofDrain) {
     return requireNonNull(drains.get(ofDrain.drain())).getName();
   }
 
@@ -402,7 +402,7 @@ record VmRows(
     if (unheard != null) {
       return unheard;
     }
-    for (Demand request : vm.goal() == null ? vm.requests() : List.<Demand>of()) {
+    for (RankedRequest request : vm.goal() == null ? vm.requests() : List.<RankedRequest>of()) {
       if (request.isOpen() && request.holds().contains(Hold.PAUSE)) {
         return new Reason(
             "Its drain is paused.", Shell.option("waves drain --resume", nameOf(request)));
@@ -478,15 +478,7 @@ record VmRows(
       }
       case WAITING -> waiting(vm);
       case BLOCKED -> Reason.of(requireNonNull(obstacle(vm)));
-      case GONE ->
-          new Reason(
-              controls.off().contains(host)
-                  ? "It no longer runs: its host, %s, was declared off. To start it elsewhere, take its XML from `%s`."
-                      .formatted(host, Shell.command("waves definition", vm.name()))
-                  : vm.shutOff()
-                      ? "It was shut off, and has since been deleted or is to stay on %s. `waves racks` names those that stay."
-                          .formatted(host)
-                      : "It no longer runs: it was shut down or deleted, or died with its host.");
+      case GONE -> new Reason(gone(vm));
       case UNKNOWN ->
           new Reason(
               "The inventory puts it on %s, whose agent has never seen it. If it runs there, let the agent reach it. If it runs nowhere, say so."
@@ -575,6 +567,26 @@ record VmRows(
         : "The guest runs on.";
   }
 
+  private String gone(VmState vm) {
+    String host = vm.host().name();
+    String elsewhere =
+        "To start it elsewhere, take its XML from `%s`."
+            .formatted(Shell.command("waves definition", vm.name()));
+    if (controls.off().contains(host) && vm.stranded()) {
+      return "It is shut off on %s, which was declared off. Its disks count as in use unless you run `%s`. %s"
+          .formatted(host, Shell.command("waves leave", vm.name()), elsewhere);
+    } else if (controls.off().contains(host)) {
+      return "It no longer runs: its host, %s, was declared off. %s".formatted(host, elsewhere);
+    } else if (vm.stranded()) {
+      return "It was shut off when it was lost, and %s has not listed it since. %s"
+          .formatted(host, elsewhere);
+    }
+    return vm.shutOff()
+        ? "It was shut off, and has since been deleted or is to stay on %s. `waves racks` names those that stay."
+            .formatted(host)
+        : "It no longer runs: it was shut down or deleted, or died with its host.";
+  }
+
   private Reason inDoubt(VmState vm, OpenAttempt flight) {
     String host = vm.host().name();
     String cause = flight.hindrance().words();
@@ -608,6 +620,11 @@ record VmRows(
     String left;
     if (controls.off().contains(source)) {
       left = "Its source, %s, is off too, so no copy is left.".formatted(source);
+    } else if (flight.attempt().getShutOff()
+        && flight.hindrance().sourceCopy() == GuestState.ABSENT) {
+      left =
+          "Its only definition is on %1$s, and counts again once that host is back. To resolve it gives that definition up."
+              .formatted(host);
     } else if (flight.attempt().hasDisks() || flight.attempt().getHasLocalState()) {
       left =
           "Its newest %3$s are on %1$s. To keep them, end any stopped copy on %2$s and boot it on %1$s. To resolve it goes back to the older ones."

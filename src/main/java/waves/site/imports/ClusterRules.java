@@ -16,10 +16,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import waves.site.BadInput;
+import waves.site.CsvTable;
 import waves.site.Problems;
 import waves.site.Row;
 import waves.site.Shell;
-import waves.site.Table;
 
 /**
  * The affinity rules in RVTools' vInfo sheet. A rule's name holds only within its cluster.
@@ -114,7 +114,7 @@ final class ClusterRules {
     var rules = new OfVm(new ArrayList<>(), new ArrayList<>());
     for (int i = 0; i < names.size() && (oneKind || i < kinds.size()); i++) {
       String kind = kinds.get(oneKind ? 0 : i);
-      switch (Table.key(kind)) {
+      switch (CsvTable.key(kind)) {
         case "affinity" -> rules.together().add(within + "/" + names.get(i));
         case "anti_affinity" -> rules.apart().add(within + "/" + names.get(i));
         default -> problems.add(row.place(), "unknown cluster rule " + Problems.quote(kind));

@@ -15,10 +15,10 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.site.BadInput;
+import waves.site.CsvTable;
 import waves.site.Flow;
 import waves.site.Problems;
 import waves.site.Row;
-import waves.site.Table;
 import waves.site.Times;
 import waves.site.Vm;
 
@@ -33,8 +33,8 @@ public final class FlowRecords {
       String start,
       String duration,
       String end) {
-    Table table() {
-      return new Table(
+    CsvTable table() {
+      return new CsvTable(
           List.of(source, destination, bytes),
           Stream.of(List.of(bytesBack, start, duration, end), SAMPLING_RATE, EXPORTER, PORTS)
               .flatMap(List::stream)
@@ -103,7 +103,7 @@ public final class FlowRecords {
   }
 
   public void read(Path file) throws IOException {
-    if (Table.readable(file, Table.MOST_BYTES, problems)) {
+    if (CsvTable.readable(file, CsvTable.MOST_BYTES, problems)) {
       Dialect dialect =
           OLD.table().describes(file)
               ? OLD

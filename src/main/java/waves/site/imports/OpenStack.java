@@ -19,11 +19,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.site.BadInput;
+import waves.site.CsvTable;
 import waves.site.Json;
 import waves.site.Problems;
 import waves.site.Problems.Place;
 import waves.site.Row;
-import waves.site.Table;
 import waves.site.Units;
 import waves.site.imports.Export.Guest;
 import waves.site.imports.Export.Machine;
@@ -349,7 +349,7 @@ public final class OpenStack {
 
   private Listed read(Path file, Listing listing) throws IOException {
     var unreadable = new Problems();
-    Table.readable(file, Table.MOST_BYTES, unreadable);
+    CsvTable.readable(file, CsvTable.MOST_BYTES, unreadable);
     unreadable.throwIfAny();
     try {
       JsonNode list = Json.read(file, JsonNode.class);
@@ -381,7 +381,7 @@ public final class OpenStack {
             .toList();
     try {
       var maker =
-          new Table(list.kind().columns(), List.of()).under(headings, list.where(), problems);
+          new CsvTable(list.kind().columns(), List.of()).under(headings, list.where(), problems);
       for (JsonNode item : list.items()) {
         var place = new Place(list.where() + "[" + rows.size() + "]", 0);
         rows.add(maker.apply(place, headings.stream().map(key -> text(item.path(key))).toList()));

@@ -18,18 +18,18 @@ import org.dhatim.fastexcel.reader.ExcelReaderException;
 import org.dhatim.fastexcel.reader.ReadableWorkbook;
 import org.dhatim.fastexcel.reader.Sheet;
 import waves.site.BadInput;
+import waves.site.CsvTable;
 import waves.site.Problems;
 import waves.site.Problems.Place;
 import waves.site.Row;
-import waves.site.Table;
 import waves.site.Units;
 import waves.site.imports.Export.Guest;
 import waves.site.imports.Export.Machine;
 
 /** Reads the vHost and vInfo sheets of an RVTools workbook. Their memory is in MiB. */
 public final class RvTools {
-  private static final Table HOSTS =
-      new Table(
+  private static final CsvTable HOSTS =
+      new CsvTable(
           List.of("host", "cores", "memory"),
           List.of(
               "cluster",
@@ -39,8 +39,8 @@ public final class RvTools {
               "vsan_fault_domain_name",
               "current_evc",
               "max_evc"));
-  private static final Table VMS =
-      new Table(
+  private static final CsvTable VMS =
+      new CsvTable(
           List.of("vm", "powerstate", "cpus", "memory", "host"),
           List.of(
               "vm_id",
@@ -111,7 +111,7 @@ public final class RvTools {
   }
 
   private Export export(Commas commas) throws IOException {
-    Table.readable(file, Table.MOST_BYTES, problems);
+    CsvTable.readable(file, CsvTable.MOST_BYTES, problems);
     problems.throwIfAny();
     try (var zip = new ZipFile(file.toFile())) {
       if (zip.stream().mapToDouble(ZipEntry::getSize).sum() > MOST_UNPACKED_BYTES) {
@@ -131,17 +131,18 @@ public final class RvTools {
   }
 
   /** Rows with nothing in the first column are padding. A merged workbook may repeat its header. */
-  private List<Row> sheet(ReadableWorkbook workbook, String name, Table table) throws IOException {
+  private List<Row> sheet(ReadableWorkbook workbook, String name, CsvTable table)
+      throws IOException {
     Sheet sheet =
         workbook
             .getSheets()
-            .filter(each -> Table.key(each.getName()).equals(Table.key(name)))
+            .filter(each -> CsvTable.key(each.getName()).equals(CsvTable.key(name)))
             .findFirst()
             .orElseThrow(() -> new BadInput(file + ": has no sheet " + name));
     String where = file + ":" + name;
     List<Row> items = new ArrayList<>();
     try (Stream<org.dhatim.fastexcel.reader.Row> stream = sheet.openStream()) {
-      Iterator<org.dhatim.fastexcel.reader.Row> lines = stream.limit(Table.MOST_ROWS).iterator();
+      Iterator<org.dhatim.fastexcel.reader.Row> lines = stream.limit(CsvTable.MOST_ROWS).iterator();
       var rows = table.under(headings(lines, table, name), where, problems);
       lines.forEachRemaining(line -> {
         Row row = rows.apply(new Place(where, line.getRowNum()), cells(line));
@@ -153,15 +154,15 @@ public final class RvTools {
     return items;
   }
 
-  private static boolean isHeader(Row row, Table table, String sheet) {
+  private static boolean isHeader(Row row, CsvTable table, String sheet) {
     return table.required().stream()
         .allMatch(column -> shown(row.text(column), sheet).equals(column));
   }
 
   /** The first row that names the table's first column. People put titles above it. */
   private static List<String> headings(
-      Iterator<org.dhatim.fastexcel.reader.Row> lines, Table table, String sheet) {
-    for (int above = 0; above <= Table.MOST_TITLE_ROWS && lines.hasNext(); above++) {
+      Iterator<org.dhatim.fastexcel.reader.Row> lines, CsvTable table, String sheet) {
+    for (int above = 0; above <= CsvTable.MOST_TITLE_ROWS && lines.hasNext(); above++) {
       List<String> keys = cells(lines.next()).stream().map(cell -> shown(cell, sheet)).toList();
       if (keys.contains(table.required().getFirst())) {
         return withoutCustomTwins(keys);
@@ -195,8 +196,8 @@ public final class RvTools {
 
   /** RVTools can also export its internal column names, such as vInfoVMName for VM. */
   private static String shown(String heading, String sheet) {
-    String key = Table.key(heading);
-    String rest = key.startsWith(Table.key(sheet)) ? key.substring(sheet.length()) : "";
+    String key = CsvTable.key(heading);
+    String rest = key.startsWith(CsvTable.key(sheet)) ? key.substring(sheet.length()) : "";
     return rest.isEmpty() ? key : INTERNAL.getOrDefault(key, rest);
   }
 
@@ -221,7 +222,7 @@ public final class RvTools {
   private Guest vm(Row row, ClusterRules.OfVm rules) {
     String listed = listedHosts.getOrDefault(row.text("host"), NAMESAKES);
     String host = listed.equals(NAMESAKES) ? row.text("host") : listed;
-    String state = Table.key(row.text("powerstate"));
+    String state = CsvTable.key(row.text("powerstate"));
     if (!List.of("poweredon", "poweredoff", "suspended").contains(state)) {
       problems.add(row.place(), "unknown Powerstate " + Problems.quote(row.text("powerstate")));
     }
@@ -256,7 +257,7 @@ public final class RvTools {
 
   private boolean isTrue(Row row, String column) {
     String text = row.text(column);
-    return switch (Table.key(text)) {
+    return switch (CsvTable.key(text)) {
       case "true", "yes", "1" -> true;
       case "false", "no", "0", "" -> false;
       default -> {

@@ -41,16 +41,16 @@ public final class SiteImport {
   private static final int MOST_NAMED = 10;
 
   private final Export export;
-  private final Layout layout;
+  private final ImportLayout layout;
   private final Consumer<String> notes;
 
-  private SiteImport(Export export, Layout layout, Consumer<String> notes) {
+  private SiteImport(Export export, ImportLayout layout, Consumer<String> notes) {
     this.export = export;
     this.layout = layout;
     this.notes = notes;
   }
 
-  public static Site of(Export export, Layout layout, Consumer<String> notes) {
+  public static Site of(Export export, ImportLayout layout, Consumer<String> notes) {
     var siteImport = new SiteImport(export.withUnlistedHosts(), layout, notes);
     List<Machine> all = siteImport.export.hosts();
     siteImport.note(
@@ -194,7 +194,7 @@ public final class SiteImport {
   private Predicate<Machine> picked(String option, List<String> names) {
     Predicate<Machine> any = _ -> false;
     for (String name : names) {
-      Predicate<Machine> picks = Layout.picks(name);
+      Predicate<Machine> picks = ImportLayout.picks(name);
       if (export.hosts().stream().noneMatch(picks)) {
         throw new BadInput(option + " " + quote(name) + " picks no host. " + choices());
       }
@@ -222,10 +222,10 @@ public final class SiteImport {
   }
 
   private List<Vm> vms(List<Guest> guests, Limits limits, Set<String> offered) {
-    var softly = new Rules(guests.stream().map(Guest::softlyApart).toList());
+    var softly = new ImportedRules(guests.stream().map(Guest::softlyApart).toList());
     Multiset<String> names = HashMultiset.create(guests.stream().map(Guest::name).toList());
-    var together = new Rules(guests.stream().map(Guest::together).toList());
-    var apart = new Rules(guests.stream().map(Guest::apart).toList());
+    var together = new ImportedRules(guests.stream().map(Guest::together).toList());
+    var apart = new ImportedRules(guests.stream().map(Guest::apart).toList());
     return guests.stream()
         .map(vm ->
             new Vm(

@@ -47,26 +47,26 @@ public final class Generator {
     this.limits = recipe.has(Trait.FAST_LINKS) ? usual.withStream(25 * GBPS) : usual;
     this.apps =
         App.draw(recipe, limits, dice.fork()).stream()
-            .map(app -> Rules.placed(app, recipe))
+            .map(app -> GeneratedRules.placed(app, recipe))
             .toList();
     // A small hall has small hosts, so that it still has several.
     int scale = recipe.vms() < 200 ? 1 : 4;
     double fill = recipe.has(Trait.FULL_DESTINATION) ? 0.98 : 0.85;
     this.source = new Hall("a", 128 * scale, 0.75, recipe, limits, dice.fork());
     this.destination = new Hall("b", 200 * scale, fill, recipe, limits, dice.fork());
-    this.links = Links.draw(recipe, source.name(), destination.name(), dice.fork());
+    this.links = GeneratedLinks.draw(recipe, source.name(), destination.name(), dice.fork());
   }
 
   public static World generate(Recipe recipe) {
     var generator = new Generator(recipe);
     World halls = ThirdHall.added(recipe, generator.world());
-    World troubled = Troubles.added(recipe, halls, generator.dice.fork());
+    World troubled = GeneratedTroubles.added(recipe, halls, generator.dice.fork());
     World whole = Memories.added(recipe, troubled, generator.dice.fork());
     World scripted = Scripts.added(recipe, whole, generator.dice.fork());
     World withDisks = GuestDisks.added(recipe, scripted, generator.dice.fork());
     World cached = PageCaches.added(recipe, withDisks, generator.dice.fork());
     World paused = PausedVms.added(recipe, cached, generator.dice.fork());
-    return ShutOffVms.added(recipe, paused, generator.dice.fork());
+    return GeneratedShutOffVms.added(recipe, paused, generator.dice.fork());
   }
 
   /** A hall with this many VMs to move, and the traits that the seed picks. */
@@ -93,7 +93,7 @@ public final class Generator {
     double nightS =
         moving.stream().mapToDouble(Vm::memoryBytes).sum() / (capacity * limits.migrationShare());
 
-    var guests = new Guests(recipe, nightS, dice.fork());
+    var guests = new GeneratedGuests(recipe, nightS, dice.fork());
     Map<String, Steps<GuestLoad>> loads = new HashMap<>();
     Map<String, Host> hostsByName = Maps.uniqueIndex(hosts, Host::name);
     List<Vm> vms = new ArrayList<>();
@@ -103,14 +103,15 @@ public final class Generator {
           drawn.vms().stream().map((drawn.resident() ? destination : source)::housed).toList();
       double bytesPerS =
           Math.min(slowestPath(housed, hostsByName), capacity * limits.migrationShare());
-      var app = new App(Rules.timed(housed, recipe, longestS, bytesPerS), drawn.resident());
+      var app =
+          new App(GeneratedRules.timed(housed, recipe, longestS, bytesPerS), drawn.resident());
       for (List<Vm> unit : app.units()) {
         loads.putAll(guests.draw(unit, slowestPath(unit, hostsByName)));
         unit.forEach(vm -> vms.add(guests.guessed(vm, requireNonNull(loads.get(vm.name())).at(0))));
       }
     }
 
-    var traffic = new Traffic(recipe, dice.fork());
+    var traffic = new GeneratedTraffic(recipe, dice.fork());
     List<Flow> flows = traffic.draw(apps, capacity);
     var evacuation =
         new Evacuation(
@@ -120,7 +121,7 @@ public final class Generator {
             null);
     var site = new Site(links, limits, evacuation, hosts, List.copyOf(vms), traffic.asKnown(flows));
     return new World(
-        site, loads, Links.loads(recipe, links, nightS, dice.fork()), flows, List.of());
+        site, loads, GeneratedLinks.loads(recipe, links, nightS, dice.fork()), flows, List.of());
   }
 
   /** Builds both halls, and returns the VMs to move, on their hosts. */

@@ -109,7 +109,7 @@ final class Hall {
 
   private Bin bin(int index) {
     if (index == bins.size()) {
-      Host host = Rules.labelled(host(index), recipe);
+      Host host = GeneratedRules.labelled(host(index), recipe);
       var rackGroups = groupsByRack.computeIfAbsent(host.rack(), _ -> new HashSet<>());
       bins.add(new Bin(host, fill, limits, rackGroups));
     }

@@ -64,7 +64,7 @@ final class ThirdHall {
       paths.add(new GivenPath("b-core-c", List.of("core-b", "core-c")));
     }
     Map<String, Steps<LinkLoad>> loads = new HashMap<>(world.links());
-    loads.putAll(Links.loads(recipe, more, world.floorS(), dice));
+    loads.putAll(GeneratedLinks.loads(recipe, more, world.floorS(), dice));
     Site wider =
         site.withHosts(hosts)
             .withLinks(ImmutableList.copyOf(Iterables.concat(site.links(), more)))

@@ -131,7 +131,7 @@ final class DiskIdentityIT {
   void aCopyThatAnEarlierServerStillHasOpenGetsNoSecondWriter() throws IOException {
     pair.seed();
     try (Closeable _ =
-        locked(pair.destination.folders.hidden("").resolve(Seed.prefix(pair.transfer) + 1))) {
+        locked(pair.destination.folders.hidden("").resolve(SeedNote.prefix(pair.transfer) + 1))) {
       assertThatIOException()
           .isThrownBy(() -> pair.copy(2))
           .withMessageContaining("still has the copies");

@@ -214,8 +214,8 @@ final class StorageFaultsIT {
 
       pair.destination.settleDisks(pair.attempt(2), Ending.TURNED_BACK, false);
 
-      Path note = Seed.file(pair.transfer, pair.destination.folders);
-      assertThat(Seed.read(note).orElseThrow().checkpoint()).isEmpty();
+      Path note = SeedNote.file(pair.transfer, pair.destination.folders);
+      assertThat(SeedNote.read(note).orElseThrow().checkpoint()).isEmpty();
     }
   }
 
@@ -226,7 +226,7 @@ final class StorageFaultsIT {
         var pair = new DiskPair(folder, storage.folder, "raw", "raw")) {
       pair.seed();
       pair.write();
-      Path copy = pair.destination.folders.hidden("").resolve(Seed.prefix(pair.transfer) + 0);
+      Path copy = pair.destination.folders.hidden("").resolve(SeedNote.prefix(pair.transfer) + 0);
       try (FileChannel server = FileChannel.open(copy, StandardOpenOption.WRITE)) {
         server.write(ByteBuffer.wrap(Files.readAllBytes(pair.image("a", 0))));
         storage.ask("fail 1 fsync/.*");

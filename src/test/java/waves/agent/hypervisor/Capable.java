@@ -16,8 +16,8 @@ public final class Capable {
     return host.capability(LateEdits.class).orElseThrow();
   }
 
-  public static Monitoring monitoring(Hypervisor host) {
-    return host.capability(Monitoring.class).orElseThrow();
+  public static GuestMonitoring monitoring(Hypervisor host) {
+    return host.capability(GuestMonitoring.class).orElseThrow();
   }
 
   public static Recovery recovery(Hypervisor host) {

@@ -110,13 +110,13 @@ final class AllotmentTest {
         </devices>
         """;
     Allotment guest = Allotment.of(domain(3, BOUND.formatted("strict", 0) + devices));
-    assertThat(guest.counted(new Topology(sys())))
+    assertThat(guest.counted(new HostTopology(sys())))
         .hasToString("huge2048k_mib=64 mib=520 node0_mib=520 node1_huge2048k_mib=64");
   }
 
   @Test
   void hugePagesOfNoStatedSizeAreThoseThatTheHostHasMounted() throws IOException {
-    var host = new Topology(sys());
+    var host = new HostTopology(sys());
     Element guest = domain(1, "<memoryBacking><hugepages/></memoryBacking>");
     String large = "hugetlbfs /dev/huge hugetlbfs rw,relatime,pagesize=1024M 0 0";
     write("../proc/meminfo", "MemTotal:  8388608 kB\nHugepagesize:       2048 kB");
@@ -133,7 +133,7 @@ final class AllotmentTest {
     assertThatIOException()
         .isThrownBy(() -> fit(Allotment.of(domain(1, "")), plain, plain))
         .withMessage("it has 0 MiB of memory outside its huge pages left, and not 1024");
-    assertThat(new Topology(sys()).offered().amounts())
+    assertThat(new HostTopology(sys()).offered().amounts())
         .containsEntry("mib", 6144L)
         .containsEntry("node0_mib", 3072L);
 
@@ -143,7 +143,7 @@ final class AllotmentTest {
 
   @Test
   void thePlansSumsAgreeWithTheDestination() throws IOException {
-    var host = new Topology(sys());
+    var host = new HostTopology(sys());
     List<Allotment> kinds = new ArrayList<>();
     for (int gib = 1; gib <= 4; gib++) {
       for (String rest :
@@ -168,7 +168,7 @@ final class AllotmentTest {
   }
 
   private Map<Integer, Integer> fit(Allotment wanted, Allotment... others) throws IOException {
-    return wanted.fit(new Topology(sys()), List.of(others));
+    return wanted.fit(new HostTopology(sys()), List.of(others));
   }
 
   private static Element domain(int gib, String rest) throws IOException {

@@ -211,7 +211,7 @@ final class DefinitionCheckTest {
         type ->
             Xml.parse("<pool type='%s'><target><path>/etc</path></target></pool>".formatted(type));
     return Xml.print(
-        new DefinitionCheck("web", new Places(root.resolve("run/waves"), Mounts.OWN), pools)
+        new DefinitionCheck("web", new AllowedPaths(root.resolve("run/waves"), Mounts.OWN), pools)
             .admit(xml));
   }
 }

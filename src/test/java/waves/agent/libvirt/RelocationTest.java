@@ -49,7 +49,7 @@ class RelocationTest {
     var check =
         new DefinitionCheck(
             "web",
-            new Places(root.resolve("run/waves"), Mounts.OWN),
+            new AllowedPaths(root.resolve("run/waves"), Mounts.OWN),
             pool -> {
               throw new IOException("no pool " + pool);
             });

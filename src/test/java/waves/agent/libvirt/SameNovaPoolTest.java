@@ -30,7 +30,7 @@ final class SameNovaPoolTest {
 
   @Test
   void aDriverThatDoesNotTellIsNotTrustedAtEitherEnd() throws IOException {
-    var silent = new Offers(root);
+    var silent = new HostOffers(root);
 
     assertThat(needOf(ROOT_DISK, nova("a", "vms")).orElseThrow().objection(silent).orElseThrow())
         .contains("upgrade waves-nova");
@@ -53,7 +53,7 @@ final class SameNovaPoolTest {
     assertThat(SameNovaPool.objectionToFiles(domain, nova("a", "vms")).orElseThrow())
         .contains("would look for them in the pool vms of the Ceph cluster a");
     assertThat(SameNovaPool.objectionToFiles(domain, nova("", ""))).isEmpty();
-    assertThat(SameNovaPool.objectionToFiles(domain, new Offers(root))).isEmpty();
+    assertThat(SameNovaPool.objectionToFiles(domain, new HostOffers(root))).isEmpty();
     assertThat(SameNovaPool.objectionToFiles(onRbd(ROOT_DISK), nova("a", "vms"))).isEmpty();
   }
 
@@ -74,7 +74,7 @@ final class SameNovaPoolTest {
   }
 
   /** The need is passed through JSON, as it is between agents. */
-  private static Optional<SameNovaPool> needOf(String image, Offers source) throws IOException {
+  private static Optional<SameNovaPool> needOf(String image, HostOffers source) throws IOException {
     return SameNovaPool.of(onRbd(image), source).orElse(null) instanceof Need need
         ? Optional.of(
             (SameNovaPool) Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(need), Need.class))
@@ -82,10 +82,10 @@ final class SameNovaPoolTest {
   }
 
   /** A host whose driver has written its file. */
-  private Offers nova(String fsid, String pool) throws IOException {
+  private HostOffers nova(String fsid, String pool) throws IOException {
     Path folder = Files.createTempDirectory(root, "offers");
     Files.writeString(
         folder.resolve(".pool"), "{\"fsid\": \"%s\", \"pool\": \"%s\"}".formatted(fsid, pool));
-    return new Offers(folder);
+    return new HostOffers(folder);
   }
 }

@@ -75,6 +75,6 @@ final class SharedFilesTest {
     String xml =
         "<domain><devices>%s</devices></domain>".formatted(devices.replace("STORE", store));
     return SharedFiles.of(
-        new Places(root, new Mounts(table)), disk -> disk, Xml.parse(xml), _ -> false);
+        new AllowedPaths(root, new Mounts(table)), disk -> disk, Xml.parse(xml), _ -> false);
   }
 }

@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import waves.agent.hypervisor.Progress;
+import waves.agent.hypervisor.PreCopyProgress;
 import waves.site.Json;
 
 class RoundsTest {
@@ -19,9 +19,9 @@ class RoundsTest {
     var rounds = new Rounds(100 * MIB, true, 0, 0);
     long readBytes = written(40, 30) - MIB;
     assertThat(rounds.read(active(40, 30, 30, 9, 5), readBytes, 1))
-        .isEqualTo(new Progress(readBytes, 31 * MIB, 1, 0, 30 * MIB));
+        .isEqualTo(new PreCopyProgress(readBytes, 31 * MIB, 1, 0, 30 * MIB));
     assertThat(rounds.read(active(50, 50, 1, 20, 5), 50 * MIB, 2))
-        .extracting(Progress::round, Progress::emptyBytes)
+        .extracting(PreCopyProgress::round, PreCopyProgress::emptyBytes)
         .containsExactly(2, 50 * MIB);
   }
 
@@ -67,7 +67,7 @@ class RoundsTest {
     assertThat(rounds.read(active(100, 0, 16, 2, 2), 100 * MIB, 8).dirtyBytesPerS())
         .isEqualTo(2.0 * MIB);
     rounds.read(active(120, 0, 1, 9, 2), written(120, 0), 8);
-    Progress later = rounds.read(active(120, 0, 1, 9, 2), written(120, 0), 8.125);
+    PreCopyProgress later = rounds.read(active(120, 0, 1, 9, 2), written(120, 0), 8.125);
     assertThat(later.dirtyBytesPerS()).isZero();
     assertThat(later.remainingBytes()).isEqualTo(5 * MIB);
   }

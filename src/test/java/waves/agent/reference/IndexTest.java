@@ -78,7 +78,8 @@ final class IndexTest {
   void anOrderIsHeldToItsRateAndTimeAndAnotherAgentGoesOn() throws InterruptedException {
     var states = new LinkedBlockingQueue<IndexState>();
     var looks = new AtomicLong();
-    try (var indexer = new Indexer(host, 1, () -> looks.incrementAndGet() * 0.01, states::add)) {
+    try (var indexer =
+        new DiskIndexer(host, 1, () -> looks.incrementAndGet() * 0.01, states::add)) {
       indexer.obey(MemoryHost.order().setBytesPerS(1e6).setForS(1).build());
       assertThat(states.take().getIndexedBytes()).isZero();
       IndexState last = states.take();
@@ -152,7 +153,7 @@ final class IndexTest {
     assertThat(host.readBytes).hasValue(0);
     assertFinds(host, 0, 8000);
 
-    new Indexer(host, 1, () -> 0, _ -> {}).forget(MemoryHost.VM);
+    new DiskIndexer(host, 1, () -> 0, _ -> {}).forget(MemoryHost.VM);
     await().forever().untilAsserted(() -> assertThat(folder.resolve("store")).isEmptyDirectory());
     assertThat(host.indexFolder()).isEmptyDirectory();
   }
@@ -244,7 +245,7 @@ final class IndexTest {
         };
     var states = new LinkedBlockingQueue<IndexState>();
     var nowS = new AtomicLong();
-    try (var indexer = new Indexer(host, 1, nowS::doubleValue, states::add)) {
+    try (var indexer = new DiskIndexer(host, 1, nowS::doubleValue, states::add)) {
       indexer.obey(MemoryHost.order().build());
       hung.join();
       assertThat(states.take().getFailure()).isEmpty();

@@ -43,7 +43,7 @@ final class MemoryHost implements References, References.Blocks, Indexes.Guests 
   /** Returns the first state that is complete or has failed. */
   IndexState index(IndexDisks.Builder order) {
     var states = new LinkedBlockingQueue<IndexState>();
-    try (var indexer = new Indexer(this, 1, () -> System.nanoTime() / 1e9, states::add)) {
+    try (var indexer = new DiskIndexer(this, 1, () -> System.nanoTime() / 1e9, states::add)) {
       indexer.obey(order.build());
       IndexState state;
       do {

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import waves.agent.compression.CompressionStage;
 import waves.agent.compression.ZstdCodec;
-import waves.agent.hypervisor.Monitoring;
+import waves.agent.hypervisor.GuestMonitoring;
 import waves.control.proto.DiskMatch;
 import waves.control.proto.Progress;
 
@@ -206,7 +206,7 @@ final class ReferencesTest implements Referrer.Link {
     Arrays.fill(pages, 10 * PAGE_BYTES, pages.length, (byte) 7);
     try (BlockTable table = host.table()) {
       var sample = new DiskSample(table, stage, ZstdCodec::new);
-      sample.add(new Monitoring.Pages(ByteString.copyFrom(pages), 3L * pages.length));
+      sample.add(new GuestMonitoring.Pages(ByteString.copyFrom(pages), 3L * pages.length));
       DiskMatch match = sample.match();
       assertThat(match.getOnDisk()).isEqualTo(0.25);
       assertThat(match.getEmpty()).isEqualTo(0.75);

@@ -114,7 +114,7 @@ class DatagramTest {
     double[] arrivalsS = {0, 2, 500, 503};
     var arrivals = new AtomicInteger();
     var loopback = new Address("127.0.0.1", 0);
-    try (var collector = new Collector(loopback, () -> arrivalsS[arrivals.getAndIncrement()]);
+    try (var collector = new SflowCollector(loopback, () -> arrivalsS[arrivals.getAndIncrement()]);
         var socket = new DatagramSocket()) {
       String good = datagram(compact(2, header(1, FRAME)));
       for (String hex : List.of(good, "", good, "00000005ff", good, good)) {
@@ -123,7 +123,8 @@ class DatagramTest {
         socket.send(new DatagramPacket(bytes, bytes.length, to.resolve()));
       }
       await().until(() -> arrivals.get() == arrivalsS.length);
-      assertThat(collector.take()).isEqualTo(new Collector.Batch(List.of(SAMPLE, SAMPLE), 5, 2));
+      assertThat(collector.take())
+          .isEqualTo(new SflowCollector.Batch(List.of(SAMPLE, SAMPLE), 5, 2));
     }
   }
 
@@ -153,7 +154,7 @@ class DatagramTest {
   void samplesFromAProcessThatIsNotTheSwitchAreNotBelieved() throws IOException {
     var heard = new AtomicInteger();
     try (var collector =
-            new Collector(new Address("127.0.0.1", 0), heard::getAndIncrement, _ -> false);
+            new SflowCollector(new Address("127.0.0.1", 0), heard::getAndIncrement, _ -> false);
         var stranger = new DatagramSocket()) {
       byte[] bytes = HexFormat.of().parseHex(datagram(compact(2, header(1, FRAME))));
       var packet =

@@ -53,7 +53,7 @@ final class ChannelBench implements OutgoingStream.Listener {
     Credentials credentials = BenchStream.credentials(folder);
     String host = credentials.identity().name();
     var clock = ProcessClock.machine();
-    Rehearsal.run(credentials, clock::nowS);
+    StreamWarmUp.run(credentials, clock::nowS);
     List<SocketChannel> from = new ArrayList<>();
     List<SocketChannel> to = new ArrayList<>();
     for (int channel = 0; channel <= sides; channel++) {

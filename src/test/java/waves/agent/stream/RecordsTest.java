@@ -197,7 +197,7 @@ class RecordsTest {
 
   private boolean deliver() throws IOException, InterruptedException {
     try (var decompressor = new Decompressor(reassembly, stage, new Codecs(ZstdCodec::new))) {
-      return new Delivery(reassembly, decompressor, hypervisor, () -> {}).deliverAll();
+      return new RecordDelivery(reassembly, decompressor, hypervisor, () -> {}).deliverAll();
     }
   }
 }

@@ -125,12 +125,12 @@ class LocalRunTest {
     until(() -> Files.exists(folder.resolve("working")));
     run.process().waitFor();
     Path lock = LocalRun.lockOfHost(locks(), "cluster", "h-1");
-    assertThat(Survivors.areNamedBy(lock)).isTrue();
+    assertThat(LeftoverProcesses.areNamedBy(lock)).isTrue();
 
     // As if the program had started before process 1.
     Files.writeString(lock, Files.readString(lock).replaceFirst("(\\)( \\S+){19}) \\d+", "$1 -1"));
 
-    assertThat(Survivors.areNamedBy(lock)).isFalse();
+    assertThat(LeftoverProcesses.areNamedBy(lock)).isFalse();
     Files.delete(folder.resolve("working"));
   }
 

@@ -351,6 +351,21 @@ class JoinIT {
     }
   }
 
+  @Test
+  void aSchedulerIsNotGivenTheOptionsOfAHost() {
+    assertThat(operator(cluster, "invite --scheduler s1")).startsWith("exit 0");
+    Path etc = folder.resolve("etc");
+    String invitation = folder.resolve("s1.join").toString();
+
+    assertThat(waves("join", invitation, "--hall=old", "--out=" + etc))
+        .startsWith("exit 2")
+        .contains("--hall is for a host");
+    assertThat(etc).doesNotExist();
+
+    assertThat(waves("join", invitation, "--out=" + etc)).startsWith("exit 0");
+    assertThat(waves("join", "--out=" + etc)).startsWith("exit 2").contains("scheduler.env");
+  }
+
   /** Leaves the host's files as if this scheduler had let it in at that time. */
   private void joinThrough(String scheduler, String host, Instant then) throws Exception {
     assertThat(join(invite(host), host)).startsWith("exit 0");

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import waves.agent.hypervisor.Bookings;
+import waves.agent.hypervisor.BookedMoves;
 import waves.control.proto.HostBookings;
 import waves.control.proto.OfferState;
 
@@ -13,7 +13,7 @@ class BookingKeeperTest {
   void anOfferThatTheLogForgotIsFollowedToItsEnd() {
     var keeper = new BookingKeeper(1, HostBookings.getDefaultInstance(), new Transcript(), 0);
     var _ = keeper.advance(0);
-    var _ = keeper.kept(Map.of(Bookings.FORGOTTEN, OfferState.CLOSING), "", 0);
+    var _ = keeper.kept(Map.of(BookedMoves.FORGOTTEN, OfferState.CLOSING), "", 0);
     assertThat(keeper.advance(0)).isLessThan(1);
 
     var _ = keeper.advance(1);

@@ -32,8 +32,10 @@ class HostAgentTest {
   private static final Holding OWN_RUNNING = Holding.own(GuestState.RUNNING);
   private static final Holding OTHER_PAUSED = new Holding(GuestState.PAUSED, false);
   private static final Holding OTHER_RUNNING = new Holding(GuestState.RUNNING, false);
-  private static final Answer UNANSWERED = new Answer(Answer.Kind.UNSURE, "no answer");
-  private static final Answer REFUSED = new Answer(Answer.Kind.REFUSED, "no disk");
+  private static final HypervisorAnswer UNANSWERED =
+      new HypervisorAnswer(HypervisorAnswer.Kind.UNSURE, "no answer");
+  private static final HypervisorAnswer REFUSED =
+      new HypervisorAnswer(HypervisorAnswer.Kind.REFUSED, "no disk");
 
   private final Transcript did = new Transcript();
   private final HostAgent agent = new HostAgent("me", NONCE, Map.of(), false, did);
@@ -225,7 +227,7 @@ class HostAgentTest {
     agent.failed(ID, "the stream broke", 1.125);
     agent.turned(ID, 1.25);
     agent.wake(5);
-    agent.carriedOut(ID, Answer.DONE, 5);
+    agent.carriedOut(ID, HypervisorAnswer.DONE, 5);
     agent.wake(6);
     assertThat(did.report.getAttempts(0).getStoppedForS()).isEqualTo(0.25);
   }
@@ -235,7 +237,7 @@ class HostAgentTest {
     committedHere();
     agent.inspected(ID, OWN_PAUSED, 1);
     agent.turned(ID, 1.25);
-    agent.carriedOut(ID, Answer.DONE, 2);
+    agent.carriedOut(ID, HypervisorAnswer.DONE, 2);
     assertThat(did.report.getAttempts(0).getDoneForS()).isEqualTo(0.75);
   }
 
@@ -274,7 +276,7 @@ class HostAgentTest {
     assertThat(did.report.getAttempts(0).getOffersBack()).isTrue();
     agent.inspected(ID, OWN_PAUSED, 11);
     takeBack(11);
-    agent.carriedOut(ID, Answer.DONE, 11);
+    agent.carriedOut(ID, HypervisorAnswer.DONE, 11);
     assertThat(step()).isEqualTo(Step.DONE);
   }
 
@@ -428,8 +430,8 @@ class HostAgentTest {
   void aFinishedAttemptCannotBeBegunAgain() {
     copying();
     tell(true, Outcome.ABORTED, 2);
-    agent.carriedOut(ID, Answer.DONE, 2);
-    agent.carriedOut(ID, Answer.DONE, 2);
+    agent.carriedOut(ID, HypervisorAnswer.DONE, 2);
+    agent.carriedOut(ID, HypervisorAnswer.DONE, 2);
     tell(Assignments.newBuilder().addSettled(ID), 2);
     tell(true, Outcome.UNDECIDED, 3);
     order(Order.newBuilder(), 3, 3);
@@ -511,7 +513,7 @@ class HostAgentTest {
     agent.failed(ID, "a guest of that name exists", 0);
     tell(false, Outcome.ABORTED, 1);
     agent.inspected(ID, OTHER_RUNNING, 1);
-    agent.carriedOut(ID, Answer.DONE, 1);
+    agent.carriedOut(ID, HypervisorAnswer.DONE, 1);
     assertThat(did.take()).containsExactly("receive", "inspect", "settle");
     assertThat(step()).isEqualTo(Step.DONE);
   }
@@ -526,13 +528,14 @@ class HostAgentTest {
 
   @ParameterizedTest
   @CsvSource({"DONE, true", "FOREIGN, false"})
-  void aSourceRunsItsResumeProgramForAGuestThatItTakesBack(Answer.Kind resume, boolean runs) {
+  void aSourceRunsItsResumeProgramForAGuestThatItTakesBack(
+      HypervisorAnswer.Kind resume, boolean runs) {
     did.hasProgram = true;
     stopped();
     agent.confirmed(ID, 1.01);
     tell(true, Outcome.REVERTED, 1.02);
-    agent.carriedOut(ID, new Answer(resume, ""), 1.03);
-    agent.carriedOut(ID, Answer.DONE, 1.04);
+    agent.carriedOut(ID, new HypervisorAnswer(resume, ""), 1.03);
+    agent.carriedOut(ID, HypervisorAnswer.DONE, 1.04);
     assertThat(step()).isEqualTo(Step.DONE);
     assertThat(did.take().contains("program")).isEqualTo(runs);
   }
@@ -563,7 +566,7 @@ class HostAgentTest {
   void anOldOutcomeLeavesANamesakeAlone(boolean sending, Outcome outcome, GuestState state) {
     welcome(attempt(sending, 1, outcome));
     agent.inspected(ID, new Holding(state, false), 0);
-    agent.carriedOut(ID, Answer.DONE, 0);
+    agent.carriedOut(ID, HypervisorAnswer.DONE, 0);
     assertThat(did.take()).containsExactly("inspect", "settle");
     assertThat(step()).isEqualTo(Step.DONE);
   }
@@ -573,8 +576,8 @@ class HostAgentTest {
   void aSecondCopyThatRunsIsPausedAndKept(boolean sending, Outcome outcome) {
     welcome(attempt(sending, 1, outcome));
     agent.inspected(ID, OWN_RUNNING, 0);
-    agent.carriedOut(ID, Answer.DONE, 0);
-    agent.carriedOut(ID, Answer.DONE, 0);
+    agent.carriedOut(ID, HypervisorAnswer.DONE, 0);
+    agent.carriedOut(ID, HypervisorAnswer.DONE, 0);
     assertThat(did.take()).containsExactly("inspect", "pause", "settle");
     assertThat(step()).isEqualTo(Step.DONE);
   }
@@ -614,7 +617,7 @@ class HostAgentTest {
     agent.inspected(ID, OWN_PAUSED, 1);
     agent.carriedOut(ID, REFUSED, 1);
     takeBack(1);
-    agent.carriedOut(ID, Answer.DONE, 1);
+    agent.carriedOut(ID, HypervisorAnswer.DONE, 1);
     agent.wake(100);
     assertThat(did.take()).containsExactly("resume", "destroy");
     assertThat(step()).isEqualTo(Step.LOST);
@@ -675,7 +678,7 @@ class HostAgentTest {
     agent.confirmed(ID, 1.1);
     agent.wake(2);
     agent.inspected(ID, OWN_RUNNING, 2);
-    agent.carriedOut(ID, Answer.DONE, 2);
+    agent.carriedOut(ID, HypervisorAnswer.DONE, 2);
     assertThat(did.take()).containsExactly("inspect", "pause");
     assertThat(step()).isEqualTo(Step.FAILED);
   }
@@ -684,7 +687,7 @@ class HostAgentTest {
   void theHypervisorHearsOfAnArrivalOnlyOnceTheLogHasIt() {
     committedHere();
     agent.inspected(ID, OWN_PAUSED, 1);
-    agent.carriedOut(ID, Answer.DONE, 1);
+    agent.carriedOut(ID, HypervisorAnswer.DONE, 1);
     assertThat(did.take()).containsExactly("resume");
     tell(Assignments.newBuilder().addSettled(ID), 2);
     assertThat(did.take()).containsExactly("landed");

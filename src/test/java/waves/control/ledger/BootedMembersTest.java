@@ -9,6 +9,8 @@ import static waves.control.ledger.LedgerFixture.with;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.site.Vm;
 
 /** Where a tenant boots a guest, or old files list one, must not decide where others are sent. */
@@ -23,6 +25,19 @@ class BootedMembersTest {
     log.list("a3", row("db1"));
 
     assertThat(log.hostOf("db1")).isEqualTo("a3");
+    assertThat(log.boundFor("db2")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cancel { everything: true }", "cancel { vms: 'db1' }"})
+  void aMemberThatStopsUnderACancelledDrainAndIsBootedInItsTargetLeadsNoMateThere(String cancel) {
+    LedgerFixture log = surveyed(with(with(SITE, row("db1").on("b1")), row("db2").on("b2")));
+    log.list("b1", row("db1"));
+    log.give("drain { hosts: 'b1' to_halls: 'a' }", cancel);
+    log.list("b1");
+
+    log.list("a3", row("db1"));
+
     assertThat(log.boundFor("db2")).isEmpty();
   }
 

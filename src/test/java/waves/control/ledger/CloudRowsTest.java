@@ -6,9 +6,11 @@ import static waves.control.ledger.LedgerFixture.SITE;
 import static waves.control.ledger.LedgerFixture.row;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.Booking;
@@ -20,12 +22,20 @@ import waves.control.proto.Evacuate;
 import waves.control.proto.Guest;
 import waves.control.proto.Inventory;
 import waves.control.proto.Listing;
+import waves.planner.Plan;
+import waves.planner.Planner;
 
 class CloudRowsTest {
   private final LedgerFixture fixture = new LedgerFixture();
 
   private void log(CloudChanges.Builder changes) {
     fixture.apply(Entry.newBuilder().setCloud(changes));
+  }
+
+  private void book(String vm, String destination) {
+    Entry.Builder entry = Entry.newBuilder();
+    entry.getBookingsBuilder().addOpensBuilder().setVm(vm).setDestination(destination);
+    fixture.apply(entry);
   }
 
   private static CloudChanges.Builder server(String name) {
@@ -65,9 +75,7 @@ class CloudRowsTest {
     Inventory.Builder files = Inventories.encode(LedgerFixture.SITE).toBuilder();
     files.getLimitsBuilder().setMaxFailedChecks(0);
     fixture.evacuate(Evacuate.newBuilder().setInventory(files));
-    Entry.Builder book = Entry.newBuilder();
-    book.getBookingsBuilder().addOpensBuilder().setVm("spare").setDestination("b2");
-    fixture.apply(book);
+    book("spare", "b2");
     long attempt = fixture.admit("lone", "b1", false);
     fixture.commit(attempt);
     fixture.settle(attempt, "b1");
@@ -104,7 +112,7 @@ class CloudRowsTest {
 
     // The cloud's record outweighs another host's definition of the same name.
     assertThat(
-            new Definitions(fixture.ledger)
+            new ShutOffDefinitions(fixture.ledger)
                 .asInService("a1", listing.build(), _ -> Set.of("a1", "b1"))
                 .getGuestsList())
         .map(Guest::getVm)
@@ -117,9 +125,7 @@ class CloudRowsTest {
     listed.getVmsBuilder(0).addMacs("fa:16:3e:00:00:07");
     log(listed);
     fixture.move("lone", false);
-    Entry.Builder book = Entry.newBuilder();
-    book.getBookingsBuilder().addOpensBuilder().setVm("lone").setDestination("b1");
-    fixture.apply(book);
+    book("lone", "b1");
     log(CloudChanges.newBuilder().addDeletedVms("lone"));
 
     assertThat(fixture.ledger.bookings().all())
@@ -178,6 +184,77 @@ class CloudRowsTest {
     log(host("b1", 8 * GIB, 1));
     assertThat(fixture.admit("lone", "b1", false)).isPositive();
     assertThat(fixture.admit("spare", "b1", false)).isZero();
+  }
+
+  /** The server has 2 GiB and one vCPU, and both the cloud and the host's agent say it is off. */
+  private void shutOff(String name, String host) {
+    logShutOff(name, host);
+    Entry.Builder found = Entry.newBuilder();
+    found
+        .getReconcileBuilder()
+        .setHost(host)
+        .setIncarnation(1)
+        .addPowersBuilder()
+        .setVm(name)
+        .setShutOff(true);
+    fixture.apply(found);
+    assertThat(fixture.get(name).shutOff()).isTrue();
+  }
+
+  private void logShutOff(String name, String host) {
+    CloudChanges.Builder listed = server(name);
+    listed.getVmsBuilder(0).clearSpreadGroup().setHost(host).setStopped(true).setShutOff(true);
+    log(listed);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 8, 1", "8, 1, 1", "4, 2, 2"})
+  void plansAndBookingsGiveAShutOffServerTheRoomThatPlacementDoes(long gib, int vcpus, int fit) {
+    fixture.cancel("db1", "db2");
+    shutOff("lone", "a1");
+    shutOff("spare", "a2");
+    log(host("b1", gib * GIB, vcpus));
+    log(host("b2", 0, 0));
+
+    Plan plan = Planner.plan(fixture.ledger.backlog(fixture.nowMs()).get(), Map.of(), Map.of());
+    assertThat(plan.destinations()).hasSize(fit);
+    assertThat(plan.blocked())
+        .hasSize(2 - fit)
+        .allSatisfy(one -> assertThat(one.toString()).contains("2 GiB and 1 vCPUs"));
+    book("lone", "b1");
+    book("spare", "b1");
+    assertThat(fixture.ledger.bookings().all()).hasSize(fit);
+  }
+
+  @Test
+  void aShutOffServerCountsOnceAtItsDestinationBeforeAndAfterTheCloudRecordsIt() {
+    shutOff("lone", "a1");
+    log(host("b1", 7 * GIB, 8));
+    book("lone", "b1");
+    fixture.cross("lone", "b1", false);
+    assertThat(freeBytes("b1")).isEqualTo(5 * GIB);
+
+    logShutOff("lone", "b1");
+    log(host("b1", 5 * GIB, 7));
+    assertThat(freeBytes("b1")).isEqualTo(5 * GIB);
+  }
+
+  @Test
+  void aServerWhoseDomainNovaIsMakingAnewIsNotSaidToHaveEnded() {
+    shutOff("lone", "a1");
+    fixture.list("a1", row("db1"));
+    LedgerFixture.assertRefused(fixture.move("lone", false), "may be restarting; ask again");
+
+    fixture.pass(Presences.REBOOT_MS);
+    LedgerFixture.assertRefused(fixture.move("lone", false), "is no longer running");
+
+    fixture.list("a1", row("db1"), row("lone"));
+    LedgerFixture.assertAccepted(fixture.move("lone", false));
+  }
+
+  private long freeBytes(String host) {
+    Fleet fleet = fixture.ledger.fleet();
+    return fleet.freeBytes(fixture.ledger.usable(fleet.host(host)));
   }
 
   @ParameterizedTest

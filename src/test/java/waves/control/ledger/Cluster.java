@@ -35,11 +35,11 @@ public final class Cluster {
   private long seq;
 
   Cluster() {
-    this(Snapshots.take(new Ledger()));
+    this(LedgerSnapshots.take(new Ledger()));
   }
 
   public Cluster(Snapshot start) {
-    shadow = Snapshots.restore(start);
+    shadow = LedgerSnapshots.restore(start);
     leader = new LedgerReplica(start);
     follower = new LedgerReplica(start);
   }

@@ -157,7 +157,8 @@ class DecidedRowsTest {
         LedgerContents.of(today.committed())
             .requireSameAs(LedgerContents.of(earlier.committed()), body::toString);
       }
-      changedByTheRules += Snapshots.take(rerun).equals(Snapshots.take(today.committed())) ? 0 : 1;
+      changedByTheRules +=
+          LedgerSnapshots.take(rerun).equals(LedgerSnapshots.take(today.committed())) ? 0 : 1;
     }
     assertThat(changedByTheRules)
         .as("logs that today's rules would read otherwise")
@@ -248,7 +249,7 @@ class DecidedRowsTest {
     full.apply(evacuate(SITE));
     IntStream.range(0, 10_100)
         .forEach(i -> full.apply(entry("command { id: '" + i + "' set_paused: true }")));
-    var cluster = new Cluster(Snapshots.take(full));
+    var cluster = new Cluster(LedgerSnapshots.take(full));
     cluster.propose(entry("command { id: 'kept' set_paused: false }"));
     cluster.propose(entry("command { id: 'lost' set_paused: true }"));
 

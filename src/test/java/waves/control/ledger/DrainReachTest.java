@@ -152,7 +152,7 @@ class DrainReachTest {
         "drain { hosts: 'b2' }",
         "steer_drain { name: 'b2' end: true }");
 
-    assertThat(EventRecords.sum(log.ledger, 1).events())
+    assertThat(EventEntries.sum(log.ledger, 1).events())
         .filteredOn(event -> !event.getDrain().isEmpty())
         .map(event -> event.getKind() + " " + event.getHost() + event.getReason())
         .containsExactly("DRAIN asked for", "HOST_OUT b1", "DRAIN paused: why");

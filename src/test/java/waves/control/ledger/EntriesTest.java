@@ -27,14 +27,14 @@ class EntriesTest {
     var log = new LedgerFixture();
     long attempt = log.admit("lone", "b1", false);
     log.cancel("db1");
-    Snapshot before = Snapshots.take(log.ledger);
+    Snapshot before = LedgerSnapshots.take(log.ledger);
     Entry.Builder entry = Entry.newBuilder().setVersion(Ledger.FORMAT_VERSION);
     entry.getFindingsBuilder().addEventsBuilder().setKind(EventRecord.Kind.BLOCKED).setVm("spare");
     entry.getFindingsBuilder().addEventsBuilder().setKind(EventRecord.Kind.LISTED);
 
     assertThat(log.ledger.apply(entry.build()).faults()).hasSize(1);
 
-    assertThat(Snapshots.take(log.ledger)).isEqualTo(before);
+    assertThat(LedgerSnapshots.take(log.ledger)).isEqualTo(before);
     log.commit(attempt);
     assertThat(log.hostOf("lone")).isEqualTo("b1");
   }

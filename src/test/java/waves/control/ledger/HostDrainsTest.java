@@ -363,7 +363,7 @@ class HostDrainsTest {
     steer(named("patch").setEnd(true));
 
     assertThat(log.ledger.controls().emptied()).containsExactly("b1");
-    assertThat(Snapshots.restore(Snapshots.take(log.ledger)).controls().emptied())
+    assertThat(LedgerSnapshots.restore(LedgerSnapshots.take(log.ledger)).controls().emptied())
         .containsExactly("b1");
 
     steer(named("").setProgramEnded(run("")));

@@ -133,9 +133,9 @@ class InboundTest {
     for (String vm : vms) {
       listing.addGuests(Guest.newBuilder().setVm(vm).setState(GuestState.RUNNING));
     }
-    var record = requireNonNull(Census.compare(log.ledger, host, listing.build()));
+    var record = requireNonNull(ListingCheck.compare(log.ledger, host, listing.build()));
     log.apply(Entry.newBuilder().setReconcile(record));
-    assertThat(Census.compare(log.ledger, host, listing.build())).isNull();
+    assertThat(ListingCheck.compare(log.ledger, host, listing.build())).isNull();
   }
 
   private @Nullable String returning() {

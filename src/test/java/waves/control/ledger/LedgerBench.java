@@ -12,8 +12,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import waves.control.ledger.inventory.Intake;
 import waves.control.ledger.inventory.Inventories;
+import waves.control.ledger.inventory.InventoryIntake;
 import waves.control.proto.Entry;
 import waves.control.proto.Inventory;
 import waves.control.proto.Reply;
@@ -125,7 +125,7 @@ final class LedgerBench {
     Snapshot snapshot = leader.snapshot().get();
     long emptyBytes = usedBytes();
     long startNs = System.nanoTime();
-    Ledger ledger = Snapshots.restore(snapshot);
+    Ledger ledger = LedgerSnapshots.restore(snapshot);
     long restoreNs = System.nanoTime() - startNs;
     long oneBytes = usedBytes();
     startNs = System.nanoTime();
@@ -165,7 +165,7 @@ final class LedgerBench {
     Entry entry = stamped(body);
     boolean held = entry.getCommand().hasSurvey();
     for (LedgerReplica replica : held ? List.of(leader, follower) : List.<LedgerReplica>of()) {
-      Intake intake = requireNonNull(Intake.of(entry.getCommand()));
+      InventoryIntake intake = requireNonNull(InventoryIntake.of(entry.getCommand()));
       intake.compareWith(replica.committed().fleet().files());
       replica.hold(entry, intake);
     }

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
-import waves.control.ledger.inventory.Intake;
 import waves.control.ledger.inventory.Inventories;
+import waves.control.ledger.inventory.InventoryIntake;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.Admit;
@@ -94,8 +94,8 @@ public final class LedgerFixture {
 
   Ledger.Applied apply(Entry.Builder record) {
     Entry entry = record.setVersion(Ledger.FORMAT_VERSION).setEpochMs(epochMs += 1_000).build();
-    var restored = new Cluster(Snapshots.take(ledger));
-    Intake intake = Intake.of(entry.getCommand());
+    var restored = new Cluster(LedgerSnapshots.take(ledger));
+    InventoryIntake intake = InventoryIntake.of(entry.getCommand());
     if (intake != null) {
       earlier.ifPresent(intake::compareWith);
     }
@@ -104,7 +104,7 @@ public final class LedgerFixture {
     assertThat(applied.faults()).isEmpty();
     assertThat(Invariants.ofAll(ledger)).isEmpty();
     assertThat(restored.take(entry)).isEqualTo(applied);
-    assertThat(Snapshots.take(restored.shadow)).isEqualTo(Snapshots.take(ledger));
+    assertThat(LedgerSnapshots.take(restored.shadow)).isEqualTo(LedgerSnapshots.take(ledger));
     return applied;
   }
 
@@ -195,7 +195,7 @@ public final class LedgerFixture {
           .setMemoryBytes(vm.memoryBytes())
           .setVcpus(vm.vcpus());
     }
-    if (Census.compare(ledger, host, listing.build()) instanceof Reconcile record) {
+    if (ListingCheck.compare(ledger, host, listing.build()) instanceof Reconcile record) {
       apply(Entry.newBuilder().setReconcile(record));
     }
   }

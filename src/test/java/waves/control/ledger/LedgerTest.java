@@ -312,7 +312,7 @@ class LedgerTest {
   @Test
   void aListingAddsNewVmsAndDropsDeletedOnes() {
     Reconcile record =
-        Objects.requireNonNull(Census.compare(ledger, "a1", listing(0, "db1", "fresh")));
+        Objects.requireNonNull(ListingCheck.compare(ledger, "a1", listing(0, "db1", "fresh")));
     f.apply(Entry.newBuilder().setReconcile(record));
     assertThat(ledger.backlog(0).get().goals()).containsOnlyKeys("db1", "db2", "spare", "fresh");
   }
@@ -321,10 +321,10 @@ class LedgerTest {
   void aListingFromBeforeAMoveProvesNothing() {
     long attempt = f.admit("lone", "b1", false);
     f.commit(attempt);
-    assertThat(Census.compare(ledger, "b1", listing(0))).isNull();
+    assertThat(ListingCheck.compare(ledger, "b1", listing(0))).isNull();
     f.settle(attempt, "b1", "a1");
-    assertThat(Census.compare(ledger, "b1", listing(0))).isNull();
-    assertThat(Census.compare(ledger, "b1", listing(1))).isNotNull();
+    assertThat(ListingCheck.compare(ledger, "b1", listing(0))).isNull();
+    assertThat(ListingCheck.compare(ledger, "b1", listing(1))).isNotNull();
   }
 
   @Test
@@ -335,17 +335,19 @@ class LedgerTest {
     Listing.Builder listing = listing(0, "db1", "lone").toBuilder();
     listing.addDiskFoldersBuilder();
     listing.getGuestsBuilderList().forEach(guest -> guest.addDisksBuilder().setName("plugged"));
-    Reconcile record = Objects.requireNonNull(Census.changedDisks(ledger, "a1", listing.build()));
+    Reconcile record =
+        Objects.requireNonNull(ListingCheck.changedDisks(ledger, "a1", listing.build()));
     f.apply(Entry.newBuilder().setReconcile(record));
     assertThat(ledger.fleet().get("db1").observed().getDisksList()).hasSize(1);
     assertThat(ledger.fleet().get("lone").observed().getDisksList()).isEmpty();
-    assertThat(Census.changedDisks(ledger, "a1", listing.build())).isNull();
+    assertThat(ListingCheck.changedDisks(ledger, "a1", listing.build())).isNull();
   }
 
   @Test
   void dataOfAnotherFormatIsRefused() {
     int next = Ledger.FORMAT_VERSION + 1;
-    assertThatThrownBy(() -> Snapshots.restore(Snapshot.newBuilder().setVersion(next).build()))
+    assertThatThrownBy(
+            () -> LedgerSnapshots.restore(Snapshot.newBuilder().setVersion(next).build()))
         .hasMessageContaining("format version " + next);
     assertThatThrownBy(() -> ledger.apply(Entry.newBuilder().setVersion(next).build()))
         .hasMessageContaining("format version " + next);

@@ -14,7 +14,7 @@ import waves.control.proto.SteerDrain;
 /** What a reader is told in place of the events that are no longer kept. */
 class PresentStateTest {
   private static List<String> told(LedgerFixture log) {
-    return Streams.stream(EventRecords.sum(log.ledger, log.nowMs()).events())
+    return Streams.stream(EventEntries.sum(log.ledger, log.nowMs()).events())
         .filter(event -> event.getKind() != Kind.LISTED)
         .map(event -> event.getKind() + " " + event.getHost() + event.getReason())
         .toList();

@@ -125,7 +125,7 @@ public final class RandomEntries {
       return;
     }
     Attempt attempt = any(open);
-    if (MoveRecords.undecided(attempt)) {
+    if (AttemptEntries.undecided(attempt)) {
       String group = ledger.fleet().get(attempt.getVm()).group();
       ledger.attempts().undecided().stream()
           .filter(one ->
@@ -227,7 +227,7 @@ public final class RandomEntries {
       case 0, 1 -> entry.getCommitBuilder().setFinalCopyS(0.1).addAttempts(cost(attempt));
       case 2 ->
           open.stream()
-              .filter(MoveRecords::undecided)
+              .filter(AttemptEntries::undecided)
               .forEach(each -> entry.getCommitBuilder().addAttempts(cost(each)));
       case 3 -> entry.getAbortBuilder().setReason("drawn").addAttempts(cost(attempt));
       case 4 ->

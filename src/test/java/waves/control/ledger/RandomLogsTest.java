@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import waves.control.ledger.inventory.Intake;
+import waves.control.ledger.inventory.InventoryIntake;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Entry;
@@ -90,11 +90,11 @@ class RandomLogsTest {
     for (int i = 0; i < ENTRIES; i++) {
       Entry entry = entries.next();
       empty.addAll(emptyHosts(ledger));
-      Intake intake = Intake.of(entry.getCommand());
+      InventoryIntake intake = InventoryIntake.of(entry.getCommand());
       if (intake != null && ledger.hasInventory()) {
         intake.compareWith(ledger.fleet().files());
       }
-      Snapshot before = Snapshots.take(ledger);
+      Snapshot before = LedgerSnapshots.take(ledger);
       boolean endsAWait = ledger.hasInventory() && ledger.fleet().hasSpentWait(entry.getEpochMs());
       Set<Long> unsound = unsoundAttempts(ledger);
       Ledger.Applied applied = ledger.apply(entry, intake);
@@ -113,10 +113,10 @@ class RandomLogsTest {
       assertThat(ledger.attempts().undecided())
           .as("seed %d, %s", seed, entry)
           .noneMatch(attempt -> empty.contains(attempt.getDestination()));
-      restored = i % 3 == 0 ? Snapshots.restore(before) : restored;
+      restored = i % 3 == 0 ? LedgerSnapshots.restore(before) : restored;
       assertThat(restored.apply(entry)).as("seed %d", seed).isEqualTo(applied);
-      Snapshot after = Snapshots.take(ledger);
-      assertThat(Snapshots.take(restored)).as("seed %d", seed).isEqualTo(after);
+      Snapshot after = LedgerSnapshots.take(ledger);
+      assertThat(LedgerSnapshots.take(restored)).as("seed %d", seed).isEqualTo(after);
       if (applied.reply() != null && applied.reply().getResult() == Reply.Result.REFUSED) {
         assertThat(after.toBuilder().clearActions().build())
             .as("seed %d: a refusal changes nothing", seed)
@@ -127,13 +127,13 @@ class RandomLogsTest {
 
   /** What time alone makes of it, without the history. */
   private static Snapshot at(long epochMs, Snapshot before) {
-    Ledger ledger = Snapshots.restore(before);
+    Ledger ledger = LedgerSnapshots.restore(before);
     ledger.apply(
         Entry.newBuilder()
             .setVersion(Ledger.FORMAT_VERSION)
             .setEpochMs(epochMs)
             .setProof(Proof.getDefaultInstance())
             .build());
-    return Snapshots.take(ledger).toBuilder().clearActions().build();
+    return LedgerSnapshots.take(ledger).toBuilder().clearActions().build();
   }
 }

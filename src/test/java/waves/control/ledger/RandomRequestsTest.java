@@ -14,8 +14,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import waves.control.ledger.inventory.HallRack;
-import waves.control.ledger.inventory.Intake;
-import waves.control.ledger.rows.HostDrains;
+import waves.control.ledger.inventory.InventoryIntake;
+import waves.control.ledger.rows.NamedRequests;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmTable;
 import waves.control.proto.Booking;
@@ -93,7 +93,7 @@ class RandomRequestsTest {
 
   /** Few random nights get as far as a safe rack, unless the files leave one empty. */
   private static Entry withAnEmptyRack(Entry drawn) {
-    if (Intake.inventoryOf(drawn.getCommand()).getVmsCount() == 0) {
+    if (InventoryIntake.inventoryOf(drawn.getCommand()).getVmsCount() == 0) {
       return drawn;
     }
     Entry.Builder entry = drawn.toBuilder();
@@ -176,7 +176,7 @@ class RandomRequestsTest {
       return (Admissions.isWanted(ledger, vm, host, false) && Inbound.mayEnter(ledger, vm, host))
           || ledger.attempts().ofVm(vm.name()).stream()
               .anyMatch(
-                  one -> MoveRecords.undecided(one) && one.getDestination().equals(host.name()));
+                  one -> AttemptEntries.undecided(one) && one.getDestination().equals(host.name()));
     }
 
     /** A tenant may boot one anywhere, and files may list one. */
@@ -192,7 +192,7 @@ class RandomRequestsTest {
               && command.getRebalance().getMovesList().stream()
                   .anyMatch(move -> fleet.files().hasHostIn(host.hall(), move.getToHost())))
           || (command.getSteerDrain().getSendBack()
-              && fleet.hostDrains().find(HostDrains.returnOf(command.getSteerDrain().getName()))
+              && fleet.hostDrains().find(NamedRequests.returnOf(command.getSteerDrain().getName()))
                   instanceof Request back
               && back.getToHallsList().contains(host.hall()))
           || command.getEvacuate().getBack()
@@ -202,7 +202,7 @@ class RandomRequestsTest {
               && fleet.findHost(command.getCordon().getHost()) instanceof Host opened
               && (opened.name().equals(host.name()) || opened.rackKey().equals(host.rackKey())))
           || (drain != lastDrain
-              && HostDrains.mayFill(fleet.hostDrains().get(drain), host.hall(), fleet.files()));
+              && NamedRequests.mayFill(fleet.hostDrains().get(drain), host.hall(), fleet.files()));
     }
   }
 
@@ -221,7 +221,7 @@ class RandomRequestsTest {
             Set<Long> replaced =
                 drains.stream()
                     .filter(old ->
-                        !HostDrains.hasHostsLeft(old) && !fleet.hostDrains().has(old.getId()))
+                        !NamedRequests.hasHostsLeft(old) && !fleet.hostDrains().has(old.getId()))
                     .filter(old ->
                         fleet.hostDrains().find(old.getName()) != null
                             && (command.hasDrain() || command.hasMove() || command.hasRebalance()))
@@ -316,7 +316,7 @@ class RandomRequestsTest {
                       owner != DrainPause.Owner.START || epochMs < was.getClock().getStartEpochMs())
                   .toList());
     }
-    if (HostDrains.hasHostsLeft(drain) || drain.getGivenUp() == 0) {
+    if (NamedRequests.hasHostsLeft(drain) || drain.getGivenUp() == 0) {
       assertThat(hostCount(drain))
           .as("the hosts of %s", drain)
           .isGreaterThanOrEqualTo(hostCount(was));
@@ -336,7 +336,7 @@ class RandomRequestsTest {
         ledger ->
             _ -> {
               for (Booking booking : ledger.bookings().all()) {
-                if (Bookings.isOpen(booking) && !BookingRecords.isInUse(ledger, booking)) {
+                if (Bookings.isOpen(booking) && !BookingEntries.isInUse(ledger, booking)) {
                   assertThat(ledger.fleet().get(booking.getVm()).goal())
                       .as("the goal of %s", booking.getVm())
                       .isNotNull();

@@ -16,8 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
-import waves.control.ledger.rows.Demand;
-import waves.control.ledger.rows.Demand.Kind;
+import waves.control.ledger.rows.RankedRequest;
+import waves.control.ledger.rows.RankedRequest.Kind;
 import waves.control.proto.Disks;
 import waves.control.proto.Entry;
 import waves.control.proto.Outcome;
@@ -46,7 +46,7 @@ class RankedRequestsTest {
         "drain { name: 'far' hosts: 'a1' to_halls: 'c' }",
         "move { vms: 'lone' }");
     assertThat(log.get("lone").requests())
-        .map(Demand::kind)
+        .map(RankedRequest::kind)
         .containsExactly(Kind.DRAIN_ACROSS, Kind.EVACUATION, Kind.DRAIN_WITHIN);
     assertThat(log.boundFor("lone")).containsExactly("c");
 
@@ -396,7 +396,8 @@ class RankedRequestsTest {
     Entry.Builder repeat = Entry.newBuilder().setVersion(Ledger.FORMAT_VERSION);
     repeat.getCommandBuilder().setId("old").setSetPaused(false);
 
-    for (Ledger ledger : List.of(log.ledger, Snapshots.restore(Snapshots.take(log.ledger)))) {
+    for (Ledger ledger :
+        List.of(log.ledger, LedgerSnapshots.restore(LedgerSnapshots.take(log.ledger)))) {
       assertRefused(requireNonNull(ledger.apply(repeat.build()).reply()), "no longer kept");
       assertThat(ledger.settings().getPaused()).as("the pause").isTrue();
     }

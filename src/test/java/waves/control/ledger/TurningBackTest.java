@@ -59,7 +59,7 @@ class TurningBackTest {
     split();
     log.list("a2", row("spare"));
     assertAccepted(log.survey(with(SITE, row("lone").withLimits(0.4, 0))));
-    assertThat(Inbound.of(Snapshots.restore(Snapshots.take(log.ledger))).groupByHost())
+    assertThat(Inbound.of(LedgerSnapshots.restore(LedgerSnapshots.take(log.ledger))).groupByHost())
         .containsEntry("a1", "db");
 
     log.list("a2", row("spare"), row("db2"));

@@ -13,9 +13,9 @@ import waves.control.ledger.Cluster;
 import waves.control.ledger.Invariants;
 import waves.control.ledger.Journeys;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.LedgerSnapshots;
 import waves.control.ledger.RandomEntries;
-import waves.control.ledger.Snapshots;
-import waves.control.ledger.rows.HostDrains;
+import waves.control.ledger.rows.NamedRequests;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.Journey;
 import waves.control.proto.Request;
@@ -105,10 +105,10 @@ class Format5ConversionTest {
           var restored = new StoredLedger();
           restored.restore(Snapshot.parseFrom(saved));
           Ledger ledger = restored.takeOver().committed();
-          assertThat(Snapshots.take(ledger))
+          assertThat(LedgerSnapshots.take(ledger))
               .as(where)
-              .isEqualTo(Snapshots.take(stored.takeOver().committed()));
-          var cluster = new Cluster(Snapshots.take(ledger));
+              .isEqualTo(LedgerSnapshots.take(stored.takeOver().committed()));
+          var cluster = new Cluster(LedgerSnapshots.take(ledger));
           var entries = new RandomEntries(where.hashCode(), cluster.shadow).withEverything();
           for (int i = 0; i < 30; i++) {
             assertThat(Invariants.ofAll(cluster.shadow)).as(where).isEmpty();
@@ -134,7 +134,7 @@ class Format5ConversionTest {
                   drain.getPaused(),
                   drain.getMoved(),
                   drain.getRunsCount(),
-                  HostDrains.deadlineEpochMs(drain)))
+                  NamedRequests.deadlineEpochMs(drain)))
           .as(where)
           .isEqualTo(
               List.of(

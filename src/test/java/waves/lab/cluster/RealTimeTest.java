@@ -24,7 +24,7 @@ class RealTimeTest {
   private static String granted(Path program) throws IOException {
     Process process = new ProcessBuilder(program.toString(), "600").start();
     try {
-      RealTime.grant(process.toHandle(), Cores.allowed(ProcessHandle.current()));
+      RealTime.grant(process.toHandle(), LinkCores.allowed(ProcessHandle.current()));
       Process asked = new ProcessBuilder("chrt", "--pid", Long.toString(process.pid())).start();
       return String.join(" ", asked.inputReader().readAllLines().subList(0, 2));
     } finally {

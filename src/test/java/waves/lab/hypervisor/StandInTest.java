@@ -25,9 +25,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.agent.compression.CompressionStage;
-import waves.agent.hypervisor.Codecs;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.HypervisorContract;
+import waves.agent.hypervisor.ReplaceableCodecs;
 import waves.agent.hypervisor.ResumeRefusedException;
 import waves.audit.evidence.Event;
 import waves.audit.evidence.EvidenceWriter;
@@ -141,7 +141,7 @@ class StandInTest extends HypervisorContract {
   void aStreamCompressesAsItsMemoryShouldAtAnyScale(int scale, double packed) throws IOException {
     var stage = new CompressionStage(scale);
     var stream = ByteBuffer.allocate(2 * stage.sampleBytes());
-    new Outgoing(Paging.of(4L << 30, scale), 0, 0, 0).fill(stream, packed, 0);
+    new StandInPreCopy(Paging.of(4L << 30, scale), 0, 0, 0).fill(stream, packed, 0);
     assertThat(stage.sample(stream.array(), new ModelledCodecs(() -> 1e12)).packed())
         .isCloseTo(packed, withinPercentage(2));
   }
@@ -161,7 +161,7 @@ class StandInTest extends HypervisorContract {
     var stage = new CompressionStage((int) SCALE);
     return stage.sample(
         monitoring(source).samplePages(VM, stage.sampleBytes()).filled().toByteArray(),
-        Codecs.of(source, VM));
+        ReplaceableCodecs.of(source, VM));
   }
 
   @Test

@@ -23,9 +23,9 @@ import waves.agent.ceph.ClusterMap;
 import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Handshake;
+import waves.agent.hypervisor.HostStorage;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorDriver;
-import waves.agent.hypervisor.Storage;
 import waves.agent.qemu.QemuFolder;
 import waves.agent.qemu.StorageProbe;
 import waves.control.proto.DiskCopy;
@@ -145,7 +145,7 @@ final class CephIT {
 
   /** A QEMU that had been asked to describe its disk would answer nothing until Ceph is back. */
   private static void assertListingsOutlastAStall(Hypervisor agent) throws IOException {
-    Storage storage = agent.capability(Storage.class).orElseThrow();
+    HostStorage storage = agent.capability(HostStorage.class).orElseThrow();
     List<Object> before = listing(agent);
     CephLogin login = storage.cephLogin(VM, storage.opened(VM).disks().getFirst()).orElseThrow();
     assertThat(ClusterMap.read(login).fsid()).isEqualTo(ceph.fsid);
@@ -178,7 +178,7 @@ final class CephIT {
   private static List<Object> listing(Hypervisor agent) throws IOException {
     return List.of(
         guest(agent),
-        agent.capability(Storage.class).orElseThrow().opened(VM),
+        agent.capability(HostStorage.class).orElseThrow().opened(VM),
         agent.capability(DiskMoves.class).orElseThrow().movableDisks(VM));
   }
 

@@ -75,7 +75,7 @@ import waves.agent.libvirt.Domain;
 import waves.agent.libvirt.Libvirt;
 import waves.agent.libvirt.LibvirtDriver;
 import waves.agent.qemu.Idle;
-import waves.agent.qemu.Outgoing;
+import waves.agent.qemu.OutgoingMigration;
 import waves.agent.qemu.Polling;
 import waves.agent.qemu.QemuProcess;
 import waves.agent.qemu.RunState;
@@ -714,7 +714,8 @@ final class LibvirtDriverIT extends HypervisorContract implements IdleGuestsCont
     Path socket = home.resolve("late");
     URI uri = LibvirtDriver.uri(socket, home, home + "/");
     source.close();
-    try (var _ = Witnesses.serve(socket, agent -> hangUpLate(agent, LibvirtDaemon.socket(home)))) {
+    try (var _ =
+        QemuRecorders.serve(socket, agent -> hangUpLate(agent, LibvirtDaemon.socket(home)))) {
       source = new LibvirtDriver().attach(uri, SOURCE, () -> {});
       aGuestThatWasChangedSinceItsDescriptionIsNotSent();
     }
@@ -1447,8 +1448,11 @@ final class LibvirtDriverIT extends HypervisorContract implements IdleGuestsCont
       assertThatIOException()
           .isThrownBy(() -> Idle.keepFromWaking(qmp))
           .withMessageContaining("woke up");
-      try (Outgoing copy = Outgoing.startIdle(qmp, root.resolve("idle"), MEMORY_BYTES)) {
-        assertThatIOException().isThrownBy(copy::progress).withMessageContaining(Outgoing.RESUMED);
+      try (OutgoingMigration copy =
+          OutgoingMigration.startIdle(qmp, root.resolve("idle"), MEMORY_BYTES)) {
+        assertThatIOException()
+            .isThrownBy(copy::progress)
+            .withMessageContaining(OutgoingMigration.RESUMED);
       }
     }
     assertThat(runState()).isEqualTo("running");

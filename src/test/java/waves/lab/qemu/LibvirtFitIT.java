@@ -37,11 +37,11 @@ import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.hypervisor.HostFailedException;
 import waves.agent.hypervisor.HostParts;
+import waves.agent.hypervisor.HostStorage;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorDriver;
 import waves.agent.hypervisor.Recovery;
 import waves.agent.hypervisor.ResumeRefusedException;
-import waves.agent.hypervisor.Storage;
 import waves.agent.libvirt.Libvirt;
 import waves.agent.libvirt.LibvirtDriver;
 import waves.agent.qemu.EmulatedGuests;
@@ -94,7 +94,7 @@ final class LibvirtFitIT {
     Path name = Files.createSymbolicLink(root.resolve("name"), image("own"));
     boot("db", DEVICES, DISK.formatted("raw", name, ""));
     assertTaken("db");
-    assertThat(source.capability(Storage.class).orElseThrow().opened("db").disks())
+    assertThat(source.capability(HostStorage.class).orElseThrow().opened("db").disks())
         .containsExactly(Disk.file(name.toString(), false));
     List<String> terms = terms("db");
     byte[] description = handshake(source).describe("db");
@@ -477,9 +477,9 @@ final class LibvirtFitIT {
               live.replace(DEVICES, DISK.formatted("raw", later, ""))
                   .replace("</os>", "<kernel>/store/kernel</kernel></os>"));
       try {
-        assertThat(source.capability(Storage.class).orElseThrow().opened("pending").files())
+        assertThat(source.capability(HostStorage.class).orElseThrow().opened("pending").files())
             .contains("/store/kernel");
-        assertThat(source.capability(Storage.class).orElseThrow().opened("pending").disks())
+        assertThat(source.capability(HostStorage.class).orElseThrow().opened("pending").disks())
             .containsExactly(Disk.file(later.toString(), false));
       } finally {
         libvirt.undefine(stored);
@@ -492,7 +492,7 @@ final class LibvirtFitIT {
     try (Libvirt libvirt = hosts.daemon("a").connect()) {
       var _ = libvirt.define(xml("off"));
     }
-    assertThat(source.capability(Storage.class).orElseThrow().shutOff()).containsExactly("off");
+    assertThat(source.capability(HostStorage.class).orElseThrow().shutOff()).containsExactly("off");
   }
 
   @Test
@@ -672,7 +672,7 @@ final class LibvirtFitIT {
   private void turnBack(String vm) throws IOException {
     destination.destroy(vm, attempt);
     destination.settle(vm, attempt, Ending.TURNED_BACK);
-    assertThat(destination.capability(Storage.class).orElseThrow().shutOff()).isEmpty();
+    assertThat(destination.capability(HostStorage.class).orElseThrow().shutOff()).isEmpty();
   }
 
   private byte[] edited(String vm, UnaryOperator<String> edit) throws IOException {

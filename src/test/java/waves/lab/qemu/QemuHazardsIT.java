@@ -49,7 +49,7 @@ import waves.agent.qemu.DiskLatches;
 import waves.agent.qemu.DiskLayout;
 import waves.agent.qemu.DiskRepair;
 import waves.agent.qemu.Disks;
-import waves.agent.qemu.Outgoing;
+import waves.agent.qemu.OutgoingMigration;
 import waves.agent.qemu.Pacing;
 import waves.agent.qemu.Polling;
 import waves.agent.qemu.QemuCommands;
@@ -489,7 +489,7 @@ final class QemuHazardsIT extends OrdinaryQemus {
   @Test
   void aJobThatNothingKeptOutOfThePauseCancelsTheCopy() throws IOException {
     boot(withDisk(), 64 * MIB);
-    Outgoing copy = startUnheardCopy();
+    OutgoingMigration copy = startUnheardCopy();
     var _ = discard(copy);
     assertThatIOException()
         .isThrownBy(() ->
@@ -513,7 +513,7 @@ final class QemuHazardsIT extends OrdinaryQemus {
   @KnownBug(value = "brief-stop-in-throttled-copy-leaves-guest-paused", failsWith = "not finalized")
   void aContIsObeyedBeforeTheAgentHasHeardOfTheStop() throws IOException {
     boot(PLAIN, 64 * MIB);
-    try (Outgoing copy = startUnheardCopy()) {
+    try (OutgoingMigration copy = startUnheardCopy()) {
       var _ = discard(copy);
       monitor("stop", Map.of());
       await().atMost(LIMIT).until(() -> runState("a").equals("finish-migrate"));
@@ -522,11 +522,16 @@ final class QemuHazardsIT extends OrdinaryQemus {
   }
 
   /** It is given none of QEMU's events. */
-  private Outgoing startUnheardCopy() throws IOException {
+  private OutgoingMigration startUnheardCopy() throws IOException {
     Path socket = root.resolve("stream");
     var unused = new Watchdog(getClass(), List.of(), root.resolve("watchdog"));
-    return Outgoing.start(
-        commands(), socket, Outgoing.launch(commands(), socket), new Pacing(), 64 * MIB, unused);
+    return OutgoingMigration.start(
+        commands(),
+        socket,
+        OutgoingMigration.launch(commands(), socket),
+        new Pacing(),
+        64 * MIB,
+        unused);
   }
 
   private QemuCommands commands() {
@@ -936,8 +941,9 @@ final class QemuHazardsIT extends OrdinaryQemus {
     var pacing = new Pacing();
     pacing.expectThrottle(true);
     var idle = new Watchdog(IdleWatchdog.class, List.of(), log);
-    try (Outgoing copy =
-        Outgoing.start(slow, socket, Outgoing.launch(commands(), socket), pacing, 64 * MIB, idle)) {
+    try (OutgoingMigration copy =
+        OutgoingMigration.start(
+            slow, socket, OutgoingMigration.launch(commands(), socket), pacing, 64 * MIB, idle)) {
       await().atMost(LIMIT).until(() -> !copy.isOpen());
       assertThatIOException().isThrownBy(copy::progress).withMessageContaining("stood still");
       copy.disarm(commands());
@@ -1165,7 +1171,7 @@ final class QemuHazardsIT extends OrdinaryQemus {
    */
   private Process bootBusy(String options) throws IOException {
     Path bios = root.resolve("bios");
-    Firmware.build(bios, 16 * MIB, 0.95, new GuestLoad(8e6, 16 * MIB));
+    GuestAssembler.build(bios, 16 * MIB, 0.95, new GuestLoad(8e6, 16 * MIB));
     Files.writeString(root.resolve("a.late"), "-bios " + bios + " " + options);
     return boot(PLAIN, 16 * MIB);
   }

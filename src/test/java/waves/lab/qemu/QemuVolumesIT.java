@@ -20,8 +20,8 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import waves.agent.disk.FaultyStorage;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.GuestRefusedException;
+import waves.agent.hypervisor.HostStorage;
 import waves.agent.hypervisor.StopRefusedException;
-import waves.agent.hypervisor.Storage;
 import waves.agent.storage.Disk;
 import waves.agent.storage.Volumes;
 import waves.site.Store;
@@ -134,7 +134,7 @@ final class QemuVolumesIT extends OrdinaryQemus {
   void aVhostUserDiskIsNeitherProvedNorTraced() throws IOException {
     String atSource = vhostUser("one");
     boot(atSource, 64 * MIB);
-    Disk disk = source.capability(Storage.class).orElseThrow().opened(VM).disks().getFirst();
+    Disk disk = source.capability(HostStorage.class).orElseThrow().opened(VM).disks().getFirst();
     assertThat(new Volumes(List.of()).servers(disk)).containsExactly(Store.ANYWHERE);
     Files.writeString(root.resolve("b.cfg"), vhostUser("two"));
     assertThatThrownBy(() -> copy(64 * MIB))

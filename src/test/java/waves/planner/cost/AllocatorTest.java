@@ -11,7 +11,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import waves.planner.Hall;
-import waves.planner.cost.Resource.Kind;
+import waves.planner.cost.SharedResource.Kind;
 import waves.planner.links.Topology;
 import waves.planner.model.Compression;
 import waves.site.HallPair;
@@ -37,7 +37,7 @@ class AllocatorTest {
     return new Host(hall + number, hall, rack, 1L << 40, 64, gbps * GBPS);
   }
 
-  private Needs move(Host from, Host to) {
+  private ResourceCosts move(Host from, Host to) {
     return resources.between(from, to, LIMITS).withLinks();
   }
 
@@ -55,14 +55,14 @@ class AllocatorTest {
   @Test
   void aSharedRackLeavesTheSecondMoveTheRestAndIsNamed() {
     allocator.grant(move(host("a", "r0", 0, 25), host("b", "r", 0, 25)), 0, ALL);
-    Needs second = move(host("a", "r1", 1, 25), host("b", "r", 1, 25));
+    ResourceCosts second = move(host("a", "r1", 1, 25), host("b", "r", 1, 25));
     assertThat(allocator.tightest(second).name()).isEqualTo(host("b", "r", 1, 25).rackKey());
     assertThat(allocator.grant(second, 0, ALL)).isCloseTo(500 * MB, within(1.0));
   }
 
   @Test
   void aMoveThatAsksTwiceStaysWithinItsStreamAndNeverLosesRate() {
-    Needs needs = move(host("a", "r", 0, 25), host("b", "r", 0, 25));
+    ResourceCosts needs = move(host("a", "r", 0, 25), host("b", "r", 0, 25));
     double rate = allocator.grant(needs, 0, 1000 * MB);
     assertThat(allocator.grant(needs, rate, 10 * MB)).isEqualTo(1000 * MB);
     assertThat(allocator.grant(needs, rate, ALL)).isEqualTo(1250 * MB);
@@ -71,7 +71,7 @@ class AllocatorTest {
 
   @Test
   void aResourceInAnotherUnitBindsAtItsCost() {
-    Needs needs = compressed(2, 8);
+    ResourceCosts needs = compressed(2, 8);
     assertThat(allocator.grant(needs, 0, ALL)).isCloseTo(400 * MB, within(1.0));
     assertThat(allocator.free(needs)).isLessThan(1);
     assertThat(allocator.free(needs.raw())).isEqualTo(1250 * MB);
@@ -87,7 +87,7 @@ class AllocatorTest {
 
   @Test
   void aMoveGoesRawOnlyWhereTheLinksLeaveItMoreMemoryASecond() {
-    Needs needs = compressed(2, 8);
+    ResourceCosts needs = compressed(2, 8);
     offer(800 * MB);
     double held = allocator.grant(needs, 0, ALL);
     assertThat(allocator.rawInstead(needs, held)).isZero();
@@ -97,7 +97,7 @@ class AllocatorTest {
   }
 
   /** Memory that halves, at 400 MB/s a core. */
-  private Needs compressed(double sourceCores, double destinationCores) {
+  private ResourceCosts compressed(double sourceCores, double destinationCores) {
     Host from = host("a", "r", 0, 25).withMigrationCores(sourceCores);
     Host to = host("b", "r", 0, 25).withMigrationCores(destinationCores);
     return resources.between(from, to, LIMITS, new Compression(0.5, 400 * MB)).withLinks();
@@ -105,7 +105,7 @@ class AllocatorTest {
 
   @Test
   void aChargeBeyondTheRoomLeavesNothingUntilItIsReleased() {
-    Needs needs = move(host("a", "r", 0, 25), host("b", "r", 0, 25));
+    ResourceCosts needs = move(host("a", "r", 0, 25), host("b", "r", 0, 25));
     offer(100 * MB);
     allocator.charge(needs, 300 * MB);
     assertThat(allocator.free(needs)).isZero();
@@ -118,10 +118,10 @@ class AllocatorTest {
   @Test
   void aLoadKeepsEachSumApartInALargeHall() {
     var load = new Load();
-    List<Resource> all =
+    List<SharedResource> all =
         IntStream.range(0, 5000).mapToObj(i -> resources.named(Kind.HOST, "h" + i, 1)).toList();
     for (int i = 0; i < all.size(); i += 16) {
-      load.add(Needs.stream(1).and(all.get(i), 2), i);
+      load.add(ResourceCosts.stream(1).and(all.get(i), 2), i);
     }
     for (int i = 0; i < all.size(); i++) {
       assertThat(load.of(all.get(i))).isEqualTo(i % 16 == 0 ? 2 * i : 0);
@@ -137,7 +137,7 @@ class AllocatorTest {
       for (int i = dice.nextInt(30); i > 0; i--) {
         int from = dice.nextInt(8);
         int to = dice.nextInt(8);
-        Needs needs =
+        ResourceCosts needs =
             resources
                 .between(
                     host("a", "r" + from % 3, from, 1 + 3 * from),

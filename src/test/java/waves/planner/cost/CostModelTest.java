@@ -10,9 +10,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.planner.Hall;
-import waves.planner.model.Copy;
 import waves.planner.model.Encoding;
 import waves.planner.model.Price;
+import waves.planner.model.RemainingPreCopy;
 import waves.planner.model.WireRate;
 import waves.planner.model.Writes;
 import waves.site.Link;
@@ -30,7 +30,7 @@ class CostModelTest {
   @ParameterizedTest
   @CsvSource({"0, 65096", "1500, 70266", "9000, 66086"})
   void anIdleGuestCostsItsMemoryInFrames(int mtu, double frameBytes) {
-    Price price = atMtu(mtu).price(Copy.of(VM, Writes.IDLE), RATE);
+    Price price = atMtu(mtu).price(RemainingPreCopy.of(VM, Writes.IDLE), RATE);
     assertThat(price.memory().bytes()).isEqualTo(16 * GIB);
     assertThat(price.wire().bytes()).isCloseTo(16 * GIB * frameBytes / 65_000, within(1.0));
     assertThat(price.timeS()).isCloseTo(price.wire().bytes() / RATE.bytesPerS(), within(1e-9));
@@ -38,7 +38,8 @@ class CostModelTest {
 
   @Test
   void writesAreComparedWithWhatHeadersLeaveOfTheRate() {
-    Copy copy = Copy.of(VM.withLimits(0.3, 0), new Writes(920 * MB, 16 * GIB));
+    RemainingPreCopy copy =
+        RemainingPreCopy.of(VM.withLimits(0.3, 0), new Writes(920 * MB, 16 * GIB));
     assertThat(atMtu(0).price(copy, RATE).converges()).isTrue();
     Price price = atMtu(1500).price(copy, RATE);
     assertThat(price.converges()).isFalse();
@@ -48,9 +49,10 @@ class CostModelTest {
 
   @Test
   void onlyAGuestThatWouldNotConvergeIsThrottledAndOnlyAfterRoundOne() {
-    assertThat(atMtu(0).price(Copy.of(VM, new Writes(900 * MB, 4 * GIB)), RATE).throttle())
+    assertThat(
+            atMtu(0).price(RemainingPreCopy.of(VM, new Writes(900 * MB, 4 * GIB)), RATE).throttle())
         .isZero();
-    Price price = atMtu(0).price(Copy.of(VM, new Writes(3000 * MB, 4 * GIB)), RATE);
+    Price price = atMtu(0).price(RemainingPreCopy.of(VM, new Writes(3000 * MB, 4 * GIB)), RATE);
     assertThat(price.converges()).isTrue();
     assertThat(price.throttle()).isBetween(0.9, 0.99);
     assertThat(price.memory().bytes()).isBetween(20 * GIB, 21 * GIB);
@@ -60,14 +62,14 @@ class CostModelTest {
   @Test
   void aTailIsResentThoughTheHotSetIsSmall() {
     var writes = new Writes(40 * MB, 100 * MB, 10 * MB, 15 * GIB);
-    Price price = atMtu(0).price(Copy.of(VM, writes), RATE);
+    Price price = atMtu(0).price(RemainingPreCopy.of(VM, writes), RATE);
     assertThat(price.memory().bytes() - 16 * GIB)
         .isCloseTo((100 + 171) * MB / (1 - 0.05), withinPercentage(2));
   }
 
   @Test
   void withNoRateNothingEnds() {
-    Price price = atMtu(0).price(Copy.of(VM, new Writes(MB, GIB)), new WireRate(0));
+    Price price = atMtu(0).price(RemainingPreCopy.of(VM, new Writes(MB, GIB)), new WireRate(0));
     assertThat(price.converges()).isFalse();
     assertThat(price.timeS()).isInfinite();
   }

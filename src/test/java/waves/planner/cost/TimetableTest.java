@@ -14,9 +14,9 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import waves.planner.cost.Timetable.Layout;
-import waves.planner.model.Copy;
 import waves.planner.model.Encoding;
 import waves.planner.model.PauseBudget;
+import waves.planner.model.RemainingPreCopy;
 import waves.planner.model.WireRate;
 import waves.planner.model.Writes;
 import waves.site.Host;
@@ -40,8 +40,10 @@ class TimetableTest {
       var to = new Host("b" + i, "b", "r" + i, 1L << 40, 64, 25 * GBPS);
       var vm =
           new Vm("vm" + i, from.name(), 8L << 30, 2, "", "g", "", 0.3, 0, null, null, List.of());
-      Copy copy = Copy.of(vm, writes.get(i)).on(new Copy.Terms(writes.size(), WINDOW_S, 0, false));
-      Needs ports = resources.between(from, to, LIMITS);
+      RemainingPreCopy copy =
+          RemainingPreCopy.of(vm, writes.get(i))
+              .on(new RemainingPreCopy.Terms(writes.size(), WINDOW_S, 0, false));
+      ResourceCosts ports = resources.between(from, to, LIMITS);
       members.add(new Timetable.Member(copy, ports, ports));
     }
     return members;

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.planner.cost.Load;
-import waves.planner.cost.Needs;
+import waves.planner.cost.ResourceCosts;
 import waves.planner.cost.Resources;
 import waves.planner.links.Topology;
 import waves.planner.model.Compression;
@@ -20,12 +20,12 @@ class BandwidthTest {
   private final StillClusterView cluster = new StillClusterView(Limits.usual(20 * GBPS));
   private final Bandwidth bandwidth = new Bandwidth(cluster);
   private final PairRoom paths = bandwidth.of(StillClusterView.HALLS);
-  private final Backlogs backlogs = paths.backlogs;
-  private final Needs fast = intoOneRack("fast", 25);
-  private final Needs slow = intoOneRack("slow", 2.5);
+  private final WireBacklogs backlogs = paths.backlogs;
+  private final ResourceCosts fast = intoOneRack("fast", 25);
+  private final ResourceCosts slow = intoOneRack("slow", 2.5);
 
   /** The rack carries 1,750 MB/s. */
-  private Needs intoOneRack(String name, double gbps) {
+  private ResourceCosts intoOneRack(String name, double gbps) {
     return bandwidth.ports(
         new Host("a-" + name, "a", name, 1L << 30, 1, gbps * GBPS),
         new Host("b-" + name, "b", "rack", 1L << 30, 1, 100 * GBPS),
@@ -42,7 +42,7 @@ class BandwidthTest {
     bandwidth.offer(new Topology(cluster.inventory()).rates(_ -> megabytesPerS * MB), nowS);
   }
 
-  private void count(Needs ports, double bytes, double criticalS) {
+  private void count(ResourceCosts ports, double bytes, double criticalS) {
     var load = new Load();
     load.add(ports, bytes);
     backlogs.adopt(load, criticalS);
@@ -69,7 +69,7 @@ class BandwidthTest {
 
   @Test
   void aMoveBetweenTwoBusyRacksIsNoMoreCriticalThanOneIntoTheSameRack() {
-    Needs fromBusyRack = intoOneRack("busy", 100);
+    ResourceCosts fromBusyRack = intoOneRack("busy", 100);
     count(fromBusyRack, 1750 * MB * 1000, 900);
     assertThat(backlogs.portsBusyFor(fromBusyRack, 900))
         .isEqualTo(backlogs.portsBusyFor(fast, 900));
@@ -87,7 +87,7 @@ class BandwidthTest {
   void aHostThatHoldsOneStreamHasNoTimeToLoseSooner(double gbps, int busyPorts) {
     var from = new Host("a", "hall-a", "ra", 1L << 40, 64, 100 * GBPS);
     var to = new Host("b", "hall-b", "rb", 1L << 40, 64, gbps * GBPS);
-    Needs path = new Resources().between(from, to, Limits.usual(100 * GBPS));
+    ResourceCosts path = new Resources().between(from, to, Limits.usual(100 * GBPS));
     count(path, 100 * gbps * GBPS, 120);
     assertThat(backlogs.portsBusyFor(path, 120)).isEqualTo(busyPorts);
     assertThat(backlogs.portsBusyFor(path, 140)).isZero();

@@ -30,7 +30,33 @@ class StandstillTest {
   }
 
   @Test
+  void aNewPlansMomentWithNoForecastDoesNotHideAStall() {
+    assertThat(firstStalledS(true, atS -> atS % 30 == 29 ? Double.POSITIVE_INFINITY : 10))
+        .isEqualTo(60);
+  }
+
+  @Test
   void workThatIsHeldIsNoStall() {
     assertThat(firstStalledS(false, _ -> 20)).isEqualTo(-1);
+  }
+
+  @Test
+  void copiesThatRestBetweenTheirTriesAreStalledAllTheSame() {
+    for (int s = 0; s < 60; s++) {
+      assertThat(standstill.review(s % 20 < 10, 8, s)).isNull();
+    }
+    for (int s = 60; s < 100; s++) {
+      assertThat(standstill.review(s % 20 < 10, 8, s)).contains("no VM has landed");
+    }
+  }
+
+  @Test
+  void aLongerRestEndsTheStallAndItsMinuteBeginsAnew() {
+    for (int s = 0; s < 80; s++) {
+      var _ = standstill.review(s < 62, 8, s);
+    }
+
+    assertThat(standstill.review(false, 8, 80)).isNull();
+    assertThat(standstill.review(true, 8, 81)).isNull();
   }
 }

@@ -26,7 +26,7 @@ class ArrangementTest {
   void siftingKeepsItsRunningCostTrueAndNeverRaisesIt() {
     for (int trial = 0; trial < 50; trial++) {
       Graph graph = randomGraph(40);
-      Line line = new Line(graph, shuffled(40), Line.AT_END);
+      LinearOrder line = new LinearOrder(graph, shuffled(40), LinearOrder.AT_END);
       double before = line.cost();
       line.sift(10, 3);
       assertThat(line.cost())

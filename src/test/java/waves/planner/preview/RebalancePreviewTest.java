@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import waves.planner.placement.Rebalancer;
 import waves.site.Flow;
 import waves.site.Host;
+import waves.site.Power;
 import waves.site.Site;
 import waves.site.Vm;
 
@@ -95,6 +96,19 @@ class RebalancePreviewTest {
     assertThat(UnevenHalls.rebalance(site).moves())
         .map(Preview.PreviewedMove::vm)
         .containsExactly("vm3");
+  }
+
+  @Test
+  void aShutOffServerOfACloudCountsAsLoadAndStays() {
+    Site site = oneTooMany();
+    Vm off = site.vms().getFirst().withPower(Power.SHUT_OFF);
+    Vm server = off.withRules(off.rules().withReservedBytes(off.memoryBytes())).asItMoves();
+    site =
+        site.withVms(
+            site.vms().stream().map(vm -> vm.name().equals(off.name()) ? server : vm).toList());
+    assertThat(UnevenHalls.rebalance(site).moves())
+        .singleElement()
+        .matches(move -> !move.vm().equals(off.name()));
   }
 
   @Test

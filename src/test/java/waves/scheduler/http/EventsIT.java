@@ -263,10 +263,22 @@ class EventsIT {
 
     List<EventLine> afresh = read(null);
     assertThat(afresh.getFirst().event()).isEqualTo(Kind.RESET);
+    // No agent runs, so a slow machine takes long enough for the hosts to be announced as silent.
+    List<EventLine> silent =
+        afresh.stream()
+            .filter(line ->
+                line.event() == Kind.TROUBLE
+                    && "SILENT_HOST".equals(String.valueOf(line.trouble())))
+            .toList();
+    assertThat(silent).allMatch(line -> line.index() == null);
+    assertThat(silent.stream().map(EventLine::host))
+        .doesNotHaveDuplicates()
+        .allMatch(name -> site.hosts().stream().anyMatch(host -> host.name().equals(name)));
     assertThat(afresh.subList(1, afresh.size() - 1))
+        .filteredOn(line -> !silent.contains(line))
         .hasSize(4_000)
         .allMatch(line -> line.index() == null && "a-3".equals(line.host()));
     assertThat(afresh.getLast().event()).isEqualTo(Kind.CAUGHT_UP);
-    assertThat(afresh.getLast().index()).isEqualTo(31 * 4_000L);
+    assertThat(afresh.getLast().index()).isEqualTo(31 * 4_000L + silent.size());
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongPredicate;
+import java.util.function.LongToIntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,7 +17,11 @@ class HandoverTest {
   private static final LongPredicate ALWAYS = _ -> true;
 
   /** When a machine has a CPU, when its disk syncs, and how many agents it hears. */
-  private record Host(LongPredicate runs, LongPredicate syncs, int agents) {}
+  private record Host(LongPredicate runs, LongPredicate syncs, LongToIntFunction agents) {
+    Host(LongPredicate runs, LongPredicate syncs, int agents) {
+      this(runs, syncs, _ -> agents);
+    }
+  }
 
   private record Outcome(long atMs, String reason) {}
 
@@ -46,6 +51,37 @@ class HandoverTest {
     assertThat(play(new Host(ALWAYS, ALWAYS, 50), SOUND, true))
         .isEqualTo(new Outcome(1_000, "it hears 50 agents, and s2 hears 100"));
     assertThat(play(new Host(ALWAYS, ALWAYS, 99), SOUND, true).atMs).isEqualTo(30_000);
+  }
+
+  @Test
+  void aLeaderStaysWhileAgentsAreStillArrivingAfterARestart() {
+    assertThat(play(dialledOver(20_000, 990), dialledOver(7_000, 990), true).atMs).isEqualTo(NEVER);
+  }
+
+  @Test
+  void aLeaderThatHalfTheAgentsNeverReachMakesWayOnceArrivalsEnd() {
+    Outcome outcome = play(dialledOver(4_000, 495), dialledOver(7_000, 990), true);
+
+    assertThat(outcome).isEqualTo(new Outcome(12_000, "it hears 495 agents, and s2 hears 990"));
+  }
+
+  @Test
+  void anAgentThatKeepsReconnectingDelaysTheHandoverByHalfAMinuteAtMost() {
+    var flapping = new Host(ALWAYS, ALWAYS, ms -> ms % 1_000 < 500 ? 50 : 51);
+
+    assertThat(play(flapping, SOUND, true).atMs).isEqualTo(30_000);
+  }
+
+  @Test
+  void arrivalsDoNotKeepAStarvedLeader() {
+    Host dialled = dialledOver(20_000, 990);
+
+    assertThat(play(new Host(STARVED.runs, ALWAYS, dialled.agents), dialled, true).atMs)
+        .isBetween(1_000L, 4_000L);
+  }
+
+  private static Host dialledOver(long spanMs, int agents) {
+    return new Host(ALWAYS, ALWAYS, ms -> (int) (agents * Math.min(ms, spanMs) / spanMs));
   }
 
   @Test
@@ -119,7 +155,7 @@ class HandoverTest {
         return false;
       }
       dueMs = nowMs + Tenure.TICK_MS;
-      vitals.tick(nowMs + 1, syncedIndex, host.agents, nowMs);
+      vitals.tick(nowMs + 1, syncedIndex, host.agents.applyAsInt(nowMs), nowMs);
       return true;
     }
   }

@@ -17,10 +17,10 @@ import java.util.function.DoubleConsumer;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import waves.control.flows.FlowSamples;
-import waves.control.host.Answer;
 import waves.control.host.Holding;
 import waves.control.host.HostAgent;
 import waves.control.host.HostEffects;
+import waves.control.host.HypervisorAnswer;
 import waves.control.proto.Attempt;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
@@ -30,7 +30,7 @@ import waves.control.proto.ToAgent;
 import waves.control.proto.ToScheduler;
 import waves.net.ClusterFile;
 import waves.net.Connection;
-import waves.net.Need;
+import waves.net.DialPriority;
 import waves.net.Redialer;
 import waves.simulation.FluidCopy;
 import waves.site.Addresses;
@@ -96,7 +96,11 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
     for (ClusterFile.Scheduler to : cluster.schedulers()) {
       redialers.add(
           Redialer.start(
-              tls, null, to.agent(), Connection.handler(ToAgent.parser(), this), Need.IDLE));
+              tls,
+              null,
+              to.agent(),
+              Connection.handler(ToAgent.parser(), this),
+              DialPriority.IDLE));
     }
   }
 
@@ -289,24 +293,24 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
     crowd.resumed(attempt);
     crowd.tell("runs", attempt.getId());
     house(attempt, GuestState.RUNNING);
-    soon(nowS -> agent.carriedOut(attempt.getId(), Answer.DONE, nowS));
+    soon(nowS -> agent.carriedOut(attempt.getId(), HypervisorAnswer.DONE, nowS));
   }
 
   @Override
   public void destroy(Attempt attempt) {
     guests.remove(attempt.getVm());
-    soon(nowS -> agent.carriedOut(attempt.getId(), Answer.DONE, nowS));
+    soon(nowS -> agent.carriedOut(attempt.getId(), HypervisorAnswer.DONE, nowS));
   }
 
   @Override
   public void pause(Attempt attempt) {
     house(attempt, GuestState.PAUSED);
-    soon(nowS -> agent.carriedOut(attempt.getId(), Answer.DONE, nowS));
+    soon(nowS -> agent.carriedOut(attempt.getId(), HypervisorAnswer.DONE, nowS));
   }
 
   @Override
   public void settle(Attempt attempt, Outcome outcome) {
-    soon(nowS -> agent.carriedOut(attempt.getId(), Answer.DONE, nowS));
+    soon(nowS -> agent.carriedOut(attempt.getId(), HypervisorAnswer.DONE, nowS));
   }
 
   private FluidCopy copy(Attempt attempt) {
@@ -332,7 +336,7 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
             0,
             nowS -> {
               event.accept(nowS);
-              Need need = Need.of(agent.holdsStoppedGuest(), !agent.idle());
+              DialPriority need = DialPriority.of(agent.holdsStoppedGuest(), !agent.idle());
               redialers.forEach(redialer -> redialer.setNeed(need));
             });
   }

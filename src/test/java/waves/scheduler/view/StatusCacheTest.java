@@ -20,8 +20,8 @@ import waves.control.SchedulerEffects;
 import waves.control.Tuning;
 import waves.control.leader.LeaderView;
 import waves.control.ledger.Ledger;
-import waves.control.ledger.inventory.Intake;
 import waves.control.ledger.inventory.Inventories;
+import waves.control.ledger.inventory.InventoryIntake;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
 import waves.control.proto.Listing;
@@ -150,7 +150,7 @@ class StatusCacheTest implements SchedulerEffects {
 
   private void survey(Site site, boolean prepared) {
     Command command = Command.newBuilder().setSurvey(Inventories.encode(site)).build();
-    Intake intake = Objects.requireNonNull(Intake.of(command));
+    InventoryIntake intake = Objects.requireNonNull(InventoryIntake.of(command));
     if (prepared && core.ledger().hasInventory()) {
       intake.compareWith(core.ledger().fleet().files());
     }
@@ -158,7 +158,7 @@ class StatusCacheTest implements SchedulerEffects {
   }
 
   /** As a held command, which the leader decides with no checks of its own. */
-  private void decide(Command command, @Nullable Intake intake) {
+  private void decide(Command command, @Nullable InventoryIntake intake) {
     var entry = Entry.newBuilder().setVersion(Ledger.FORMAT_VERSION).setCommand(command);
     core.applied(1, entry.setLeadership(1).build(), intake, 0);
     commitAll();

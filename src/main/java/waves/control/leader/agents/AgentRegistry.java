@@ -11,20 +11,20 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import waves.control.Gaps;
+import waves.control.ClockGaps;
 import waves.control.SchedulerEffects;
 import waves.control.flows.FlowSummaries;
 import waves.control.guests.PausedGuests;
 import waves.control.leader.impediments.ImpedimentTracker;
 import waves.control.leader.leases.Session;
-import waves.control.leader.log.Outbox;
+import waves.control.leader.log.SubmittedEntries;
 import waves.control.leader.storage.DiskDependents;
 import waves.control.leader.storage.DiskFolders;
 import waves.control.ledger.Attempts;
-import waves.control.ledger.Belonging;
-import waves.control.ledger.Census;
-import waves.control.ledger.Definitions;
+import waves.control.ledger.AutostartRight;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.ListingCheck;
+import waves.control.ledger.ShutOffDefinitions;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.Abort;
 import waves.control.proto.AgentState;
@@ -63,12 +63,12 @@ public final class AgentRegistry {
   public final DiskDependents dependents;
 
   /** In this leader's own clock. Its peers would replace one that was frozen for so long. */
-  public final Gaps gaps = new Gaps(2);
+  public final ClockGaps gaps = new ClockGaps(2);
 
   public final FlowSummaries flows = new FlowSummaries();
   private final Definers definers;
   private final Ledger ledger;
-  private final Outbox outbox;
+  private final SubmittedEntries outbox;
   private final SchedulerEffects effects;
   private final Set<Session> toGrant;
   private final Map<String, Session> sessions = new LinkedHashMap<>();
@@ -104,7 +104,7 @@ public final class AgentRegistry {
   public AgentRegistry(
       long term,
       Ledger ledger,
-      Outbox outbox,
+      SubmittedEntries outbox,
       SchedulerEffects effects,
       Set<Session> toGrant,
       double nowS) {
@@ -199,7 +199,7 @@ public final class AgentRegistry {
     Listing listing = session == null ? null : session.listing;
     return listing == null
         ? unheard.contains(host)
-        : listing.getAnswered() && !Census.isCurrent(ledger, host, listing);
+        : listing.getAnswered() && !ListingCheck.isCurrent(ledger, host, listing);
   }
 
   /** Notes a change in a host's connection, its listing, or the log's record of its agent. */
@@ -233,7 +233,7 @@ public final class AgentRegistry {
   public @Nullable Listing currentListing(String host) {
     Session session = sessions.get(host);
     Listing listing = session == null ? null : session.listing;
-    return listing != null && Census.isCurrent(ledger, host, listing) ? listing : null;
+    return listing != null && ListingCheck.isCurrent(ledger, host, listing) ? listing : null;
   }
 
   public void connected(String host) {
@@ -320,13 +320,13 @@ public final class AgentRegistry {
         listings.put(session.host, listing);
       }
     }
-    Belonging found = Belonging.of(ledger, question.getVm(), host, listings);
-    if (found != Belonging.UNSURE) {
-      Belongs.Builder answer = question.toBuilder().setHere(found == Belonging.HERE);
+    AutostartRight found = AutostartRight.of(ledger, question.getVm(), host, listings);
+    if (found != AutostartRight.UNSURE) {
+      Belongs.Builder answer = question.toBuilder().setHere(found == AutostartRight.HERE);
       listings.entrySet().stream()
           .filter(other ->
               !other.getKey().equals(host)
-                  && Census.isCurrent(ledger, other.getKey(), other.getValue()))
+                  && ListingCheck.isCurrent(ledger, other.getKey(), other.getValue()))
           .flatMap(other -> other.getValue().getGuestsList().stream())
           .filter(guest ->
               guest.getVm().equals(question.getVm())
@@ -401,6 +401,11 @@ public final class AgentRegistry {
   /** Whether it answers, and the log has taken in any listing that a command asked it for. */
   public boolean hasListedAsAsked(String host) {
     return reachable(host) && session(host).relist == 0;
+  }
+
+  /** How many connected hosts owe this leader a listing. */
+  public int listingsDue() {
+    return unlisted.size();
   }
 
   public void relistAll() {
@@ -521,7 +526,7 @@ public final class AgentRegistry {
 
   /** The listing with each paused or shut-off guest that is the VM itself as {@code RUNNING}. */
   private Listing asInService(String host, Listing sent) {
-    return new Definitions(ledger)
+    return new ShutOffDefinitions(ledger)
         .asInService(
             host, PausedGuests.asInService(sent, vm -> isElsewhere(vm, host)), definers::of);
   }
@@ -540,7 +545,7 @@ public final class AgentRegistry {
 
   /** Why a shut-off VM that is no row of the ledger stays on the host. */
   public String whyItStays(String host, String vm) {
-    return new Definitions(ledger).whyItStays(host, vm, definers::of);
+    return new ShutOffDefinitions(ledger).whyItStays(host, vm, definers::of);
   }
 
   private boolean isElsewhere(String vm, String host) {
@@ -576,14 +581,17 @@ public final class AgentRegistry {
     if (session.isThroughWith(session.relist)) {
       session.relist = 0;
     }
-    Reconcile news = Census.compare(ledger, session.host, listing);
+    Reconcile news = ListingCheck.compare(ledger, session.host, listing);
     dependents.compared(
-        session.host, listing, news == null && Census.isCurrent(ledger, session.host, listing));
+        session.host,
+        listing,
+        news == null && ListingCheck.isCurrent(ledger, session.host, listing));
     if (news != null) {
       correct(session, Entry.newBuilder().setReconcile(news));
-    } else if (Census.orphans(ledger, session.host, listing) instanceof Abort abort) {
+    } else if (ListingCheck.orphans(ledger, session.host, listing) instanceof Abort abort) {
       correct(session, Entry.newBuilder().setAbort(abort));
-    } else if (Census.changedDisks(ledger, session.host, listing) instanceof Reconcile record) {
+    } else if (ListingCheck.changedDisks(ledger, session.host, listing)
+        instanceof Reconcile record) {
       correct(session, Entry.newBuilder().setReconcile(record));
     }
   }

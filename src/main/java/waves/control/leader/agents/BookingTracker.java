@@ -21,9 +21,9 @@ import waves.control.leader.cloud.MisplacedGuests;
 import waves.control.leader.grants.Prover;
 import waves.control.leader.impediments.BookingRefusals;
 import waves.control.leader.leases.Session;
-import waves.control.leader.log.Outbox;
+import waves.control.leader.log.SubmittedEntries;
 import waves.control.leader.storage.Finding;
-import waves.control.ledger.BookingRecords;
+import waves.control.ledger.BookingEntries;
 import waves.control.ledger.Bookings;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
@@ -62,7 +62,7 @@ public final class BookingTracker implements Offers {
   private static final int MOST_WARNINGS = 10;
 
   private final Ledger ledger;
-  private final Outbox outbox;
+  private final SubmittedEntries outbox;
   private final AgentRegistry registry;
   private final SchedulerEffects effects;
   private final BookingRefusals refusals;
@@ -85,7 +85,7 @@ public final class BookingTracker implements Offers {
 
   public BookingTracker(
       Ledger ledger,
-      Outbox outbox,
+      SubmittedEntries outbox,
       AgentRegistry registry,
       Prover prover,
       SchedulerEffects effects,
@@ -245,7 +245,7 @@ public final class BookingTracker implements Offers {
     if (one.isSettled(sourceIsOff)) {
       changes.addSettled(booking.getId());
     } else if (Bookings.isOpen(booking) && one.withdrawal != null) {
-      if (!BookingRecords.isInUse(ledger, booking)) {
+      if (!BookingEntries.isInUse(ledger, booking)) {
         changes.addWithdrawalsBuilder().setBooking(booking.getId()).setReason(one.withdrawal);
       }
     } else if (one.call.isDue(nowS)
@@ -268,7 +268,7 @@ public final class BookingTracker implements Offers {
 
   private boolean mayAskFor(Booking booking) {
     return !closed.mayBeClosed(booking.getDestination())
-        && !BookingRecords.isInUse(ledger, booking);
+        && !BookingEntries.isInUse(ledger, booking);
   }
 
   private void submit(BookingChanges.Builder changes) {

@@ -4,12 +4,13 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.List;
 import waves.control.ledger.Admissions;
-import waves.control.ledger.Census;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.ListingCheck;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.control.proto.Listing;
+import waves.site.Host;
 
 /**
  * Where members of spread groups are seen to run, though the log has them elsewhere. It keeps a VM
@@ -24,11 +25,11 @@ public final class Sightings {
   }
 
   void listed(String host, Listing listing) {
-    if (!ledger.hasInventory() || !Census.isCurrent(ledger, host, listing)) {
+    if (!ledger.hasInventory() || !ListingCheck.isCurrent(ledger, host, listing)) {
       return;
     }
     hostsByVm.values().removeIf(host::equals);
-    for (Guest guest : Census.unexplained(ledger, host, listing)) {
+    for (Guest guest : ListingCheck.unexplained(ledger, host, listing)) {
       if (guest.getState() == GuestState.RUNNING
           && ledger.fleet().find(guest.getVm()) instanceof VmState known
           && !known.vm().spreadGroup().isEmpty()) {
@@ -41,11 +42,11 @@ public final class Sightings {
     return hostsByVm.isEmpty();
   }
 
-  /** Whether a sighting keeps the VM off the host. */
+  /** Whether a sighting keeps the VM off the host, which the files may have dropped. */
   public boolean bars(String vm, String host) {
     return !isEmpty()
-        && Admissions.broken(ledger, ledger.fleet().get(vm), ledger.fleet().host(host), this::hosts)
-            != null;
+        && ledger.fleet().findHost(host) instanceof Host known
+        && Admissions.broken(ledger, ledger.fleet().get(vm), known, this::hosts) != null;
   }
 
   private List<String> hosts(VmState vm) {

@@ -1,7 +1,7 @@
 package waves.control.leader.cloud;
 
 import waves.control.ControlPlane.Standing;
-import waves.control.leader.leases.Flight;
+import waves.control.leader.leases.LeaderAttempt;
 import waves.control.leader.leases.Session;
 
 /** One call to the control plane that is made again and again, and its latest answer. */
@@ -14,7 +14,7 @@ public final class RepeatedCall {
 
   private Standing standing = Standing.pending("");
   private double dueAtS = Session.LONG_AGO;
-  private double undoneSinceS = Flight.NEVER;
+  private double undoneSinceS = LeaderAttempt.NEVER;
   private boolean underWay;
 
   public boolean isDue(double nowS) {
@@ -35,7 +35,7 @@ public final class RepeatedCall {
     standing = answer;
     dueAtS = nowS + (cannotMend() ? UNMENDED_AGAIN_S : AGAIN_S);
     if (answer.kind() != Standing.Kind.PENDING) {
-      undoneSinceS = Flight.NEVER;
+      undoneSinceS = LeaderAttempt.NEVER;
     }
   }
 

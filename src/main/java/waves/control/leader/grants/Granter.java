@@ -1,11 +1,11 @@
 package waves.control.leader.grants;
 
 import java.util.List;
-import waves.control.Gaps;
+import waves.control.ClockGaps;
 import waves.control.SchedulerEffects;
 import waves.control.Timing;
-import waves.control.leader.leases.Flight;
 import waves.control.leader.leases.LaneLease;
+import waves.control.leader.leases.LeaderAttempt;
 import waves.control.leader.leases.Leases;
 import waves.control.leader.leases.Session;
 import waves.control.ledger.Ledger;
@@ -29,7 +29,7 @@ public final class Granter {
   private final Leases leases;
   private final ReadLeases reads;
   private final LoweredBudgets budgets;
-  private final Gaps gaps;
+  private final ClockGaps gaps;
   private final SchedulerEffects effects;
   private final Grant.Builder draft = Grant.newBuilder();
   private final ToAgent.Builder envelope = ToAgent.newBuilder();
@@ -41,7 +41,7 @@ public final class Granter {
       Leases leases,
       ReadLeases reads,
       LoweredBudgets budgets,
-      Gaps gaps,
+      ClockGaps gaps,
       SchedulerEffects effects) {
     this.gaps = gaps;
     this.term = term;
@@ -69,7 +69,7 @@ public final class Granter {
           .setAskedAtS(session.proved.sentAtS())
           .setLeaseS(Timing.LEASE_S)
           .setHeardAtS(session.latest.sentAtS());
-      for (Flight flight : session.sending) {
+      for (LeaderAttempt flight : session.sending) {
         if (flight.streaming() && flight.reports.sourceHeard()) {
           flight.lease.endsAtS = leases.endOf(session.proved);
           Order order = order(flight, nowS);
@@ -115,7 +115,7 @@ public final class Granter {
     if (!session.metered.isEmpty()) {
       clocks.setWallAheadS(effects.epochMs() / 1000.0 - nowS);
     }
-    for (Flight flight : session.metered) {
+    for (LeaderAttempt flight : session.metered) {
       Session peer = flight.receiver;
       if (peer.incarnation != flight.attempt.getDestinationIncarnation()) {
         continue;
@@ -129,7 +129,7 @@ public final class Granter {
     grant.setClocks(clocks);
   }
 
-  private Order order(Flight flight, double nowS) {
+  private Order order(LeaderAttempt flight, double nowS) {
     double stopForS = flight.switchover.stopForS(nowS);
     boolean copy = flight.leasedBytesPerS() > 0 && !flight.lease.isYielding();
     double throttle = flight.grantedThrottle();
@@ -176,7 +176,7 @@ public final class Granter {
   }
 
   /** States each lane for this grant, and returns whether the last order had other lanes. */
-  private boolean stateLanes(Flight flight) {
+  private boolean stateLanes(LeaderAttempt flight) {
     boolean changed = false;
     int count = 0;
     for (LaneLease lane : flight.lease.lanes) {
@@ -211,7 +211,7 @@ public final class Granter {
   }
 
   /** It cannot change during an attempt, which names one incarnation of the destination. */
-  private String address(Flight flight, LaneLease lane) {
+  private String address(LeaderAttempt flight, LaneLease lane) {
     AgentState agent = ledger.agent(flight.receiver.host);
     HallPair halls = lane.account.halls;
     List<LinkPath> paths = ledger.fleet().site().paths(halls.from(), halls.to());

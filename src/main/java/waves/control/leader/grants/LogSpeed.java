@@ -1,7 +1,7 @@
 package waves.control.leader.grants;
 
 import com.google.common.primitives.Doubles;
-import waves.control.leader.leases.Flight;
+import waves.control.leader.leases.LeaderAttempt;
 import waves.control.leader.leases.Session;
 
 /**
@@ -40,13 +40,13 @@ public final class LogSpeed {
   public final SteadyLog steady = new SteadyLog();
 
   private final Peak slowest = new Peak(MEMORY_S);
-  private final Stalls stalls = new Stalls();
-  private double openSinceS = Flight.NEVER;
+  private final SlowCommits stalls = new SlowCommits();
+  private double openSinceS = LeaderAttempt.NEVER;
   private double lastS;
   private double quickestS;
   private double earlierQuickestS;
   private double earliestQuickestS;
-  private double floorS = Flight.NEVER;
+  private double floorS = LeaderAttempt.NEVER;
   private double quickestSinceS = Session.LONG_AGO;
 
   /** One entry is timed at a time. */
@@ -61,11 +61,11 @@ public final class LogSpeed {
     lastS = slowest.at(nowS);
     stalls.committed(openSinceS, nowS);
     floorS = Math.min(floorS, nowS - openSinceS);
-    openSinceS = Flight.NEVER;
+    openSinceS = LeaderAttempt.NEVER;
     if (nowS - quickestSinceS >= USUAL_S) {
       earliestQuickestS = earlierQuickestS;
       earlierQuickestS = quickestS;
-      quickestS = Flight.NEVER;
+      quickestS = LeaderAttempt.NEVER;
       quickestSinceS = nowS;
     }
     quickestS = Math.min(quickestS, commitS(nowS));

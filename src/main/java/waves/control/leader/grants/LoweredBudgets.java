@@ -16,8 +16,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.Timing;
-import waves.control.leader.leases.Flight;
 import waves.control.leader.leases.LaneLease;
+import waves.control.leader.leases.LeaderAttempt;
 import waves.control.leader.leases.Leases;
 import waves.control.leader.leases.LinkAccount;
 import waves.control.leader.leases.PathAccount;
@@ -53,7 +53,7 @@ public final class LoweredBudgets {
 
   private final Ledger ledger;
   private final Leases leases;
-  private final Collection<Flight> flights;
+  private final Collection<LeaderAttempt> flights;
   private final Set<Session> toGrant;
   private final Map<LinkAccount, Long> resetUnderBytesPerS = new HashMap<>();
   private final Map<Session, Reset> resets = new LinkedHashMap<>();
@@ -61,7 +61,7 @@ public final class LoweredBudgets {
 
   /** {@code flights} is a live view of all that are unsettled. */
   public LoweredBudgets(
-      Ledger ledger, Leases leases, Collection<Flight> flights, Set<Session> toGrant) {
+      Ledger ledger, Leases leases, Collection<LeaderAttempt> flights, Set<Session> toGrant) {
     this.ledger = ledger;
     this.leases = leases;
     this.flights = flights;
@@ -117,13 +117,13 @@ public final class LoweredBudgets {
         .build();
   }
 
-  private Stream<Flight> all() {
+  private Stream<LeaderAttempt> all() {
     return Stream.concat(
         flights.stream(), leases.flights().stream().filter(flight -> flight.seeding));
   }
 
   private void orderResets(LinkAccount link) {
-    for (Flight flight : all().toList()) {
+    for (LeaderAttempt flight : all().toList()) {
       for (PathAccount path : flight.lease.paths) {
         if (path.links.contains(link) && receives(flight.receiver, flight)) {
           Reset reset = resets.computeIfAbsent(flight.receiver, _ -> new Reset());
@@ -136,7 +136,7 @@ public final class LoweredBudgets {
   }
 
   /** Whether the process that took this move's connections may still have them. */
-  private static boolean receives(Session host, Flight flight) {
+  private static boolean receives(Session host, LeaderAttempt flight) {
     return flight.receiver.equals(host)
         && !flight.attempt.getDestinationSettled()
         && host.incarnation == flight.attempt.getDestinationIncarnation();
@@ -181,7 +181,7 @@ public final class LoweredBudgets {
   private @Nullable String doubt(LinkAccount link, double leastSilentS, double nowS) {
     List<Session> holders = new ArrayList<>();
     if (!fits(link)) {
-      for (Flight flight : leases.flights()) {
+      for (LeaderAttempt flight : leases.flights()) {
         if (flight.lease.crosses(link, lane -> lane.heldAllowanceBytes > 0)) {
           holders.add(flight.sender);
         }

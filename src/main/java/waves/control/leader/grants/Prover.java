@@ -4,11 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.DoubleConsumer;
-import waves.control.leader.leases.Flight;
 import waves.control.leader.leases.LaneLease;
+import waves.control.leader.leases.LeaderAttempt;
 import waves.control.leader.leases.Leases;
 import waves.control.leader.leases.Session;
-import waves.control.leader.log.Outbox;
+import waves.control.leader.log.SubmittedEntries;
 import waves.control.proto.Allowance;
 import waves.control.proto.Entry;
 import waves.control.proto.Proof;
@@ -21,7 +21,7 @@ import waves.control.proto.Proof;
 public final class Prover {
   private static final double COSTS_EVERY_S = 1;
 
-  private final Outbox outbox;
+  private final SubmittedEntries outbox;
   private final Leases leases;
   private final LogSpeed speed;
   private final Set<Session> toGrant;
@@ -36,7 +36,11 @@ public final class Prover {
   private record Request(Session session, long incarnation, Session.Ask ask) {}
 
   public Prover(
-      Outbox outbox, Leases leases, LogSpeed speed, Set<Session> toGrant, Runnable onProved) {
+      SubmittedEntries outbox,
+      Leases leases,
+      LogSpeed speed,
+      Set<Session> toGrant,
+      Runnable onProved) {
     this.speed = speed;
     this.outbox = outbox;
     this.leases = leases;
@@ -86,7 +90,7 @@ public final class Prover {
       readers.addAll(orderedReaders);
       orderedReaders.clear();
     }
-    for (Flight flight : leases.flights()) {
+    for (LeaderAttempt flight : leases.flights()) {
       if (bare || !flight.lease.unlogged) {
         continue;
       }
@@ -110,7 +114,7 @@ public final class Prover {
       costedAtS = nowS;
       leases.flights().stream()
           .filter(flight -> flight.undecided() && flight.sentBytes() > 0)
-          .map(Flight::cost)
+          .map(LeaderAttempt::cost)
           .forEach(proof::addCosts);
     }
     List<Request> requests = new ArrayList<>(asking.size());

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
-import waves.control.leader.leases.Flight;
+import waves.control.leader.leases.LeaderAttempt;
 import waves.control.leader.leases.Session;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.rows.VmState;
@@ -60,7 +60,7 @@ public final class ReadLeases {
   /** By whether the storage is shared, and by its name. */
   private final Table<Boolean, String, Account> accounts = HashBasedTable.create();
 
-  private final Map<Flight, Lease> leases = new LinkedHashMap<>();
+  private final Map<LeaderAttempt, Lease> leases = new LinkedHashMap<>();
   private ToDoubleFunction<Storage> seedingBytesPerS = _ -> 0;
 
   public ReadLeases(Ledger ledger) {
@@ -81,7 +81,7 @@ public final class ReadLeases {
   }
 
   /** What the grant with this number lets the move's references read. */
-  double grant(Flight flight, long seq) {
+  double grant(LeaderAttempt flight, long seq) {
     double wanted =
         flight.compresses() && !flight.isSwitching() ? Math.ceil(flight.pace.readBytesPerS()) : 0;
     if (wanted == 0 && !leases.containsKey(flight)) {
@@ -120,7 +120,7 @@ public final class ReadLeases {
   /** The host has this grant in force. Returns whether that has freed anything. */
   public boolean obeyed(Session session, long seq) {
     boolean freed = false;
-    for (Flight flight : session.sending) {
+    for (LeaderAttempt flight : session.sending) {
       if (leases.get(flight) instanceof Lease lease
           && seq >= lease.loweredSeq
           && lease.heldBytesPerS > lease.grantedBytesPerS) {
@@ -138,7 +138,7 @@ public final class ReadLeases {
     leases
         .entrySet()
         .removeIf(entry -> {
-          Flight flight = entry.getKey();
+          LeaderAttempt flight = entry.getKey();
           Lease lease = entry.getValue();
           boolean over =
               flight.reports.source().getStreamClosed()

@@ -2,7 +2,7 @@ package waves.control.leader.grants;
 
 import com.google.common.collect.EvictingQueue;
 import java.util.Queue;
-import waves.control.leader.leases.Flight;
+import waves.control.leader.leases.LeaderAttempt;
 import waves.control.leader.leases.Session;
 
 /**
@@ -53,15 +53,15 @@ public final class SteadyLog {
   /** The longest that a lone commit takes, or infinity if the log is not steady. */
   public double loneS(double nowS) {
     if (lone.size() < SAMPLES || nowS - lone.element().atS > RECENT_S) {
-      return Flight.NEVER;
+      return LeaderAttempt.NEVER;
     }
-    double leastS = Flight.NEVER;
+    double leastS = LeaderAttempt.NEVER;
     double mostS = 0;
     for (Commit commit : lone) {
       leastS = Math.min(leastS, commit.spanS);
       mostS = Math.max(mostS, commit.spanS);
     }
-    return mostS <= ALIKE * leastS ? mostS : Flight.NEVER;
+    return mostS <= ALIKE * leastS ? mostS : LeaderAttempt.NEVER;
   }
 
   /** Whether the log is steady, and a commit behind another entry would endanger this limit. */

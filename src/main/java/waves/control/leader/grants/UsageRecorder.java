@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import waves.control.leader.leases.Leases;
 import waves.control.leader.leases.LinkAccount;
 import waves.control.leader.leases.Session;
-import waves.control.leader.log.Outbox;
+import waves.control.leader.log.SubmittedEntries;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmTable;
@@ -25,14 +25,14 @@ public final class UsageRecorder {
   private static final double EVERY_S = 5;
 
   private final Ledger ledger;
-  private final Outbox outbox;
+  private final SubmittedEntries outbox;
   private final Leases leases;
   private final Map<LinkAccount, Double> carriedBytes = new HashMap<>();
   private final Map<Long, VmState> cancelled = new HashMap<>();
   private VmTable followed = new VmTable();
   private double recordedAtS = Session.LONG_AGO;
 
-  public UsageRecorder(Ledger ledger, Outbox outbox, Leases leases) {
+  public UsageRecorder(Ledger ledger, SubmittedEntries outbox, Leases leases) {
     this.ledger = ledger;
     this.outbox = outbox;
     this.leases = leases;
@@ -78,7 +78,7 @@ public final class UsageRecorder {
     }
     leases.accounts().links().forEach(way -> carriedBytes.put(way, way.carriedBytes));
     recordedAtS = nowS;
-    outbox.submit(Entry.newBuilder().setUsage(usage), Outbox.Then.NOTHING);
+    outbox.submit(Entry.newBuilder().setUsage(usage), SubmittedEntries.Then.NOTHING);
   }
 
   private void countCancelled(Usage.Builder usage) {

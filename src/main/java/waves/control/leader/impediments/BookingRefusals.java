@@ -6,7 +6,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import waves.control.leader.leases.Flight;
+import waves.control.leader.leases.LeaderAttempt;
 import waves.planner.cost.Impediments.Impediment;
 import waves.planner.cost.Impediments.Refusal;
 import waves.planner.work.Obstacle;
@@ -33,11 +33,11 @@ public final class BookingRefusals {
     int hostCount;
     int rests;
     boolean hasNoHostLeft;
-    double hostsUntilS = Flight.NEVER;
-    double restsUntilS = Flight.NEVER;
+    double hostsUntilS = LeaderAttempt.NEVER;
+    double restsUntilS = LeaderAttempt.NEVER;
 
     boolean isResting() {
-      return restsUntilS < Flight.NEVER;
+      return restsUntilS < LeaderAttempt.NEVER;
     }
   }
 
@@ -111,13 +111,13 @@ public final class BookingRefusals {
   void tick(double nowS) {
     for (Refused refused : byVm.values()) {
       if (nowS >= refused.hostsUntilS) {
-        refused.hostsUntilS = Flight.NEVER;
+        refused.hostsUntilS = LeaderAttempt.NEVER;
         refused.hosts.clear();
         refused.hasNoHostLeft = false;
         onChange.run();
       }
       if (nowS >= refused.restsUntilS) {
-        refused.restsUntilS = Flight.NEVER;
+        refused.restsUntilS = LeaderAttempt.NEVER;
         if (refused.rests >= MOST_RESTS) {
           onChange.run();
         }

@@ -2,7 +2,7 @@ package waves.control.leader.impediments;
 
 import org.jspecify.annotations.Nullable;
 import waves.control.guests.PausedGuests;
-import waves.control.ledger.Census;
+import waves.control.ledger.ListingCheck;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.planner.work.Obstacle;
@@ -39,7 +39,7 @@ final class GuestCheck {
           "an earlier VM of its name had another UUID, so its row's group and limits may be that one's; correct the row, give it the uuid %s, and survey"
               .formatted(guest.getUuid()),
           null);
-    } else if (!guest.getShutOff() && Census.isLarger(guest, listed)) {
+    } else if (!guest.getShutOff() && ListingCheck.isLarger(guest, listed)) {
       // Room is held for the inventory's size, and memory is never overcommitted.
       return new Obstacle(
           "it has %.3f GiB of memory, and the inventory says %.3f; correct its memory_gib"

@@ -13,13 +13,13 @@ import waves.control.Timing;
 import waves.control.leader.impediments.FailingGuests.End;
 import waves.control.leader.impediments.FailingGuests.Reached;
 import waves.control.leader.impediments.FailingHosts.Failure;
-import waves.control.leader.leases.Delivery;
-import waves.control.leader.leases.Flight;
+import waves.control.leader.leases.DeliveryWatch;
+import waves.control.leader.leases.LeaderAttempt;
 import waves.control.ledger.Admissions;
 import waves.control.ledger.Attempts;
-import waves.control.ledger.Census;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.ListingCheck;
 import waves.control.ledger.Namesakes;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.ledger.rows.VmState;
@@ -187,7 +187,7 @@ public final class ImpedimentTracker implements FailingHosts.Records {
     if (listing.getAnswered() && shutOff.listed(host, listing.getTakesShutOff())) {
       changed();
     }
-    if (!Census.isCurrent(ledger, host, listing)) {
+    if (!ListingCheck.isCurrent(ledger, host, listing)) {
       return;
     }
     if (listing.getTellsNeeds() || listing.getTellsClaims()) {
@@ -225,7 +225,7 @@ public final class ImpedimentTracker implements FailingHosts.Records {
    *
    * @param others the attempts that are still undecided
    */
-  public void decided(Flight flight, Collection<Flight> others, double nowS) {
+  public void decided(LeaderAttempt flight, Collection<LeaderAttempt> others, double nowS) {
     String vm = flight.vm.name();
     String to = flight.destination().name();
     if (flight.attempt.getOutcome() != Outcome.ABORTED || flight.reports.source().getOwnerActed()) {
@@ -253,13 +253,14 @@ public final class ImpedimentTracker implements FailingHosts.Records {
         && !flight.reports.source().getHeldBack()) {
       guests.failed(
           vm, to, End.SOURCE, flight.reports.source().getFailure(), reached(flight), nowS);
-    } else if (flight.delivery.failedAt(nowS) == Delivery.Layer.SOURCE) {
-      guests.failed(vm, to, End.SOURCE, Delivery.Layer.SOURCE.words(flight), reached(flight), nowS);
+    } else if (flight.delivery.failedAt(nowS) == DeliveryWatch.Layer.SOURCE) {
+      guests.failed(
+          vm, to, End.SOURCE, DeliveryWatch.Layer.SOURCE.words(flight), reached(flight), nowS);
     }
   }
 
   /** Takes a committed attempt that has just landed, or been reverted. */
-  public void concluded(Flight flight, double nowS) {
+  public void concluded(LeaderAttempt flight, double nowS) {
     String vm = flight.vm.name();
     String to = flight.destination().name();
     if (flight.attempt.getOutcome() == Outcome.LANDED) {
@@ -277,12 +278,12 @@ public final class ImpedimentTracker implements FailingHosts.Records {
     }
   }
 
-  private static @Nullable String destinationFailure(Flight flight, double nowS) {
+  private static @Nullable String destinationFailure(LeaderAttempt flight, double nowS) {
     double ageS = nowS - flight.seenAtS;
     if (flight.reports.destinationStep() == Step.FAILED) {
       return flight.reports.destination().getFailure();
-    } else if (flight.delivery.failedAt(nowS) == Delivery.Layer.DESTINATION) {
-      return Delivery.Layer.DESTINATION.words(flight);
+    } else if (flight.delivery.failedAt(nowS) == DeliveryWatch.Layer.DESTINATION) {
+      return DeliveryWatch.Layer.DESTINATION.words(flight);
     } else if (flight.reports.destinationHeard()
         && flight.reports.destinationStep() == Step.ASSIGNED
         && flight.receiver.silentS(nowS) < Timing.LEASE_S
@@ -292,8 +293,8 @@ public final class ImpedimentTracker implements FailingHosts.Records {
     return null;
   }
 
-  private static Reached reached(Flight flight) {
-    return flight.round() > 1 || flight.switchover.firstOrderedAtS() < Flight.NEVER
+  private static Reached reached(LeaderAttempt flight) {
+    return flight.round() > 1 || flight.switchover.firstOrderedAtS() < LeaderAttempt.NEVER
         ? Reached.WHOLE_COPY
         : Reached.FIRST_ROUND;
   }

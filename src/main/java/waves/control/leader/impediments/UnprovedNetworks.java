@@ -4,7 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import waves.control.leader.leases.Flight;
+import waves.control.leader.leases.LeaderAttempt;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.Networks;
 import waves.control.ledger.rows.VmState;
@@ -25,7 +25,7 @@ public final class UnprovedNetworks {
   }
 
   /** Whether neither this guest can be checked, nor one of its group on the same network. */
-  public static boolean isUnprobed(Flight flight, Collection<Flight> flights) {
+  public static boolean isUnprobed(LeaderAttempt flight, Collection<LeaderAttempt> flights) {
     String group = flight.vm.affinityGroup();
     return flight.reports.source().getUnprobed()
         && (group.isEmpty()
@@ -36,8 +36,8 @@ public final class UnprovedNetworks {
   }
 
   /** A split group is never held, since its own promise comes first. */
-  public void review(Collection<Flight> undecided) {
-    for (Flight flight : undecided) {
+  public void review(Collection<LeaderAttempt> undecided) {
+    for (LeaderAttempt flight : undecided) {
       if (!flight.attempt.hasCheck()
           || flight.isSwitching()
           || isSplit(flight.vm.affinityGroup())) {

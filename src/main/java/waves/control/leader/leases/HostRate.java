@@ -100,7 +100,7 @@ final class HostRate {
 
   private double lossBeforeCut;
 
-  private double gatheringSinceS = Flight.NEVER;
+  private double gatheringSinceS = LeaderAttempt.NEVER;
   private double leasedBytes;
   private double forgoneBytes;
 
@@ -109,7 +109,7 @@ final class HostRate {
 
   private double shortShare;
 
-  private double trialUntilS = Flight.NEVER;
+  private double trialUntilS = LeaderAttempt.NEVER;
   private int reviewsOverCeiling;
   private boolean failedTrial;
 
@@ -175,7 +175,7 @@ final class HostRate {
       leasedAtCutBytes += leasedBytes;
       forgoneAtCutBytes += forgoneBytes;
     }
-    gatheringSinceS = Flight.NEVER;
+    gatheringSinceS = LeaderAttempt.NEVER;
     leasedBytes = 0;
     forgoneBytes = 0;
     usualShare = nowS < usualUntilS ? usualShare : 1;
@@ -185,7 +185,7 @@ final class HostRate {
     double leased = leasedBytesPerS.getAsDouble();
     double usableBytesPerS = Math.min(1, share / usualShare) * leased;
     boolean probing = limitBytesPerS < NONE && !atCut;
-    if (trialUntilS < Flight.NEVER) {
+    if (trialUntilS < LeaderAttempt.NEVER) {
       judgeTrial(share * leased, nowS);
     } else if (hasCutFailed() && deservesTrial(share * leased)) {
       beginTrial(nowS);
@@ -224,11 +224,11 @@ final class HostRate {
     reviewsOverCeiling =
         carriedBytesPerS > SAME_RATE * ceiling.bytesPerS() ? reviewsOverCeiling + 1 : 0;
     if (reviewsOverCeiling >= TRIAL_REVIEWS) {
-      trialUntilS = Flight.NEVER;
+      trialUntilS = LeaderAttempt.NEVER;
       ceiling.holdUntil(nowS + CEILING_S);
       limit(NONE);
     } else if (nowS >= trialUntilS) {
-      trialUntilS = Flight.NEVER;
+      trialUntilS = LeaderAttempt.NEVER;
       failedTrial = true;
       cut(cutToBytesPerS, nowS);
     }

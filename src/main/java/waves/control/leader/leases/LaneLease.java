@@ -85,7 +85,7 @@ public final class LaneLease {
   }
 
   /** Returns what takes back whatever has been raised by the time that it is run. */
-  Runnable undoRaises(Flight flight) {
+  Runnable undoRaises(LeaderAttempt flight) {
     long granted = grantedBytesPerS;
     long held = heldBytesPerS;
     long grantedAllowance = grantedAllowanceBytes;

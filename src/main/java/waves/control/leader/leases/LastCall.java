@@ -14,12 +14,12 @@ public final class LastCall {
   private static final double MOST_SHARE = 0.05;
 
   private boolean ordered;
-  private double beganAtS = Flight.NEVER;
+  private double beganAtS = LeaderAttempt.NEVER;
   private long firstSeq = Long.MAX_VALUE;
   private boolean answered;
 
   /** Whether the flight's pause has room for it, and its destination's agent knows of it. */
-  public static boolean suits(Flight flight, double limitS) {
+  public static boolean suits(LeaderAttempt flight, double limitS) {
     Distances far = flight.distances();
     return flight.reports.destination().getAnswersCalls()
         && Math.max(far.sourceS(), far.destinationS()) <= MOST_SHARE * limitS;
@@ -47,7 +47,7 @@ public final class LastCall {
   }
 
   public boolean hasBegun() {
-    return beganAtS < Flight.NEVER;
+    return beganAtS < LeaderAttempt.NEVER;
   }
 
   public boolean awaitsDestination() {

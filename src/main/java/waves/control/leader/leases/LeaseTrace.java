@@ -28,7 +28,7 @@ public final class LeaseTrace {
   public void reportChanges() {
     Map<Object, List<Object>> current = new HashMap<>();
     Map<LinkAccount, Long> granted = new HashMap<>();
-    for (Flight flight : leases.flights()) {
+    for (LeaderAttempt flight : leases.flights()) {
       long bytesPerS = 0;
       for (LaneLease lane : flight.lease.lanes) {
         bytesPerS += lane.grantedBytesPerS;
@@ -50,7 +50,7 @@ public final class LeaseTrace {
     }
   }
 
-  private static List<Object> describe(Flight flight, long grantedBytesPerS) {
+  private static List<Object> describe(LeaderAttempt flight, long grantedBytesPerS) {
     return List.of(
         "vm",
         flight.vm.name(),

@@ -47,7 +47,7 @@ public final class Leases {
   private final Accounts accounts = new Accounts();
   private final Map<String, Gauge> hosts = new HashMap<>();
   private final Map<String, Gauge> racks = new HashMap<>();
-  private final List<Flight> flights = new ArrayList<>();
+  private final List<LeaderAttempt> flights = new ArrayList<>();
   private final SlowHosts slowHosts;
   private final Router router;
   private final Untangler untangler;
@@ -95,7 +95,7 @@ public final class Leases {
   /** The silent sources whose allowances take much of a link's room, if they do. */
   public List<String> hostsThatClog(String link) {
     List<String> clogging = new ArrayList<>();
-    for (Flight flight : flights) {
+    for (LeaderAttempt flight : flights) {
       if (flight.sender.silentS(seenAtS) > Timing.LEASE_WAIT_S
           && flight.lease.lanes.stream()
               .anyMatch(lane ->
@@ -139,14 +139,14 @@ public final class Leases {
     return accounts;
   }
 
-  public List<Flight> flights() {
+  public List<LeaderAttempt> flights() {
     return flights;
   }
 
   public void configure(Fleet fleet, Controls controls) {
 
     accounts.configure(fleet.site(), controls);
-    for (Flight flight : flights) {
+    for (LeaderAttempt flight : flights) {
       setLimits(flight, fleet);
       toGrant.add(flight.sender);
       for (LaneLease lane : flight.lease.lanes) {
@@ -156,7 +156,7 @@ public final class Leases {
     reroute = true;
   }
 
-  private static Optional<PathAccount> path(Flight flight, String name) {
+  private static Optional<PathAccount> path(LeaderAttempt flight, String name) {
     return flight.lease.paths.stream().filter(path -> path.name.equals(name)).findAny();
   }
 
@@ -167,7 +167,7 @@ public final class Leases {
   }
 
   /** Enters a move, with the allowances that the log holds for it. */
-  public void open(Flight flight, Fleet fleet, Map<String, Long> allowances) {
+  public void open(LeaderAttempt flight, Fleet fleet, Map<String, Long> allowances) {
     setLimits(flight, fleet);
     allowances.forEach((name, bytes) -> {
       Optional<PathAccount> known = path(flight, name);
@@ -187,7 +187,7 @@ public final class Leases {
   }
 
   /** Holds a move to its stream, its hosts and their racks, as the inventory has them now. */
-  private void setLimits(Flight flight, Fleet fleet) {
+  private void setLimits(LeaderAttempt flight, Fleet fleet) {
     Site site = fleet.site();
     List<Gauge> gauges = new ArrayList<>();
     gauges.add(new Gauge().limitTo(site.limits().streamBytesPerS()));
@@ -236,7 +236,7 @@ public final class Leases {
 
   /** Sets every lane's target from its move's pace. */
   public void route(double nowS) {
-    for (Flight flight : flights) {
+    for (LeaderAttempt flight : flights) {
       long wanted =
           flight.able()
               ? Math.clamp(
@@ -255,11 +255,11 @@ public final class Leases {
     Successors.prime(flights, toGrant, nowS);
   }
 
-  private static void expire(Flight flight) {
+  private static void expire(LeaderAttempt flight) {
     for (LaneLease lane : flight.lease.lanes) {
       flight.lease.unfinished |= lane.heldBytesPerS > 0;
       lane.grantedBytesPerS = 0;
-      lane.leasedSinceS = Flight.NEVER;
+      lane.leasedSinceS = LeaderAttempt.NEVER;
       flight.lease.holdRate(lane, 0);
     }
   }
@@ -272,7 +272,7 @@ public final class Leases {
       account.sendingBytesPerS = 0;
       account.repliesBytesPerS = 0;
     }
-    for (Flight flight : flights) {
+    for (LeaderAttempt flight : flights) {
       for (LaneLease lane : flight.lease.lanes) {
         double roundTripS = lane.account.roundTrip.seconds();
         long top =
@@ -320,7 +320,7 @@ public final class Leases {
     }
     boolean someOver = false;
     boolean someUnfinished = false;
-    for (Flight flight : flights) {
+    for (LeaderAttempt flight : flights) {
       if (nowS > flight.lease.endsAtS) {
         expire(flight);
       }
@@ -336,7 +336,7 @@ public final class Leases {
 
   private boolean grantAndCheck(double nowS) {
     Set<LinkAccount> links = new LinkedHashSet<>();
-    for (Flight flight : flights) {
+    for (LeaderAttempt flight : flights) {
       if (flight.lease.unfinished) {
         flight.lease.lanes.forEach(lane -> links.addAll(lane.account.links));
       }
@@ -344,7 +344,7 @@ public final class Leases {
     Map<LinkAccount, LinkTotals> before = LinkTotals.of(links, flights);
     boolean needsLog = false;
     List<Runnable> undo = new ArrayList<>();
-    for (Flight flight : flights) {
+    for (LeaderAttempt flight : flights) {
       if (flight.lease.unfinished) {
         flight.lease.lanes.forEach(lane -> undo.add(lane.undoRaises(flight)));
         needsLog |= grant(flight, nowS);
@@ -366,7 +366,7 @@ public final class Leases {
     return needsLog;
   }
 
-  private boolean grant(Flight flight, double nowS) {
+  private boolean grant(LeaderAttempt flight, double nowS) {
     flight.lease.unfinished = false;
     boolean needsLog = false;
     if (flight.streaming()) {
@@ -386,7 +386,7 @@ public final class Leases {
     return needsLog;
   }
 
-  private static boolean close(Flight flight) {
+  private static boolean close(LeaderAttempt flight) {
     return !flight.undecided()
         && flight.lease.lanes.isEmpty()
         && flight.sender.sending.remove(flight);
@@ -411,7 +411,7 @@ public final class Leases {
     return changed;
   }
 
-  private boolean grantRate(Flight flight, LaneLease lane, double nowS) {
+  private boolean grantRate(LeaderAttempt flight, LaneLease lane, double nowS) {
     long target = lane.targetBytesPerS + lane.trickleBytesPerS;
     long next = lane.grantedAllowanceBytes > 0 ? target : 0;
     if (next > lane.grantedBytesPerS && flight.sender.leaseLeftS(nowS) <= 0) {
@@ -433,7 +433,7 @@ public final class Leases {
       lane.raisedUnderBytesPerS = lane.account.budgetBytesPerS();
     }
     boolean brisk = next * LinkAccount.DIAL_S > tuning.leastAllowanceBytes();
-    lane.leasedSinceS = brisk ? Math.min(lane.leasedSinceS, nowS) : Flight.NEVER;
+    lane.leasedSinceS = brisk ? Math.min(lane.leasedSinceS, nowS) : LeaderAttempt.NEVER;
     lane.grantedBytesPerS = next;
     flight.lease.holdRate(lane, Math.max(next, lane.heldBytesPerS));
     return true;

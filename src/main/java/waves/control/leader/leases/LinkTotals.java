@@ -17,10 +17,10 @@ import java.util.Set;
  */
 record LinkTotals(long bytesPerS, long allowanceBytes, long unloggedBytes) {
   /** Those of each of the links, from one pass over the moves. */
-  static Map<LinkAccount, LinkTotals> of(Set<LinkAccount> links, List<Flight> flights) {
+  static Map<LinkAccount, LinkTotals> of(Set<LinkAccount> links, List<LeaderAttempt> flights) {
     Map<LinkAccount, long[]> sums = new IdentityHashMap<>();
     links.forEach(link -> sums.put(link, new long[3]));
-    for (Flight flight : flights) {
+    for (LeaderAttempt flight : flights) {
       for (LaneLease lane : flight.lease.lanes) {
         for (int i = 0; i < lane.account.links.size(); i++) {
           if (sums.get(lane.account.links.get(i)) instanceof long[] sum) {

@@ -1,6 +1,6 @@
 package waves.control.leader.leases;
 
-import waves.control.Gaps;
+import waves.control.ClockGaps;
 import waves.control.proto.AttemptReport;
 import waves.control.proto.Report;
 
@@ -57,11 +57,11 @@ public final class Pause {
   }
 
   /** Whether this leader knows that the attempt did not stop its guest. */
-  public boolean neverBegan(Flight flight) {
+  public boolean neverBegan(LeaderAttempt flight) {
     return heardFirstAgent
         && !began
         && flight.attempt.getStoppedEpochMs() == 0
-        && flight.switchover.firstOrderedAtS() == Flight.NEVER;
+        && flight.switchover.firstOrderedAtS() == LeaderAttempt.NEVER;
   }
 
   public boolean dated() {
@@ -79,25 +79,27 @@ public final class Pause {
    * @param gaps in this leader's clock
    */
   public Length length(
-      Flight flight, AttemptReport part, double plannedCopyS, Gaps gaps, double nowS) {
+      LeaderAttempt flight, AttemptReport part, double plannedCopyS, ClockGaps gaps, double nowS) {
     double copyS = readyAfterS > 0 ? readyAfterS : flight.attempt.getReadyAfterS();
-    double byHostsS = part.hasHeldForS() && copyS > 0 ? copyS + part.getHeldForS() : Flight.NEVER;
+    double byHostsS =
+        part.hasHeldForS() && copyS > 0 ? copyS + part.getHeldForS() : LeaderAttempt.NEVER;
 
     double stoppedAtS = (dated() ? orderedAtS : flight.switchover.stoppedAtS()) + lagS;
     double resumedAtS = nowS - part.getDoneForS();
     double soonestS =
-        flight.switchover.committingSinceS() < Flight.NEVER
+        flight.switchover.committingSinceS() < LeaderAttempt.NEVER
             ? flight.switchover.committingSinceS()
             : stoppedAtS + copyS;
     // Any sooner, and the destination's clock has leapt since.
     // A stop that seems to follow its commit was dated across a leap of the leader's.
     boolean leaderCanTell =
-        byHostsS == Flight.NEVER || (dated() && stoppedAtS <= soonestS && resumedAtS >= soonestS);
-    double byLeaderS = leaderCanTell ? Math.max(0, resumedAtS - stoppedAtS) : Flight.NEVER;
+        byHostsS == LeaderAttempt.NEVER
+            || (dated() && stoppedAtS <= soonestS && resumedAtS >= soonestS);
+    double byLeaderS = leaderCanTell ? Math.max(0, resumedAtS - stoppedAtS) : LeaderAttempt.NEVER;
     double mostS = Math.min(byHostsS, byLeaderS);
     gaps.read(nowS);
     boolean leaderLeapt = gaps.anySince(stoppedAtS);
-    if (byHostsS == Flight.NEVER) {
+    if (byHostsS == LeaderAttempt.NEVER) {
       return leaderLeapt ? new Length(0, false) : new Length(mostS, mostS > 0);
     }
     // A gap in a host's clock counts only if the leader's clock, with none, bears it out.

@@ -6,7 +6,7 @@ import waves.control.proto.AttemptReport;
 import waves.control.proto.Lane;
 import waves.control.proto.LaneUse;
 import waves.control.proto.Progress;
-import waves.planner.api.Move.Stage;
+import waves.planner.api.AttemptView.Stage;
 
 /** Enters in the book of leases what sources say they have let go of, and how their lanes fare. */
 public final class Receipts {
@@ -41,7 +41,7 @@ public final class Receipts {
    * @param progressSeq likewise, when it read the lanes' figures
    */
   public boolean hear(
-      Flight flight, AttemptReport report, long grantSeq, long progressSeq, double nowS) {
+      LeaderAttempt flight, AttemptReport report, long grantSeq, long progressSeq, double nowS) {
     if (flight.streaming()) {
       // Twice the least rate at which a lane that waits is taken to have stalled.
       double trickleBytesPerS = 2 * window.leastMarginBytes(0) / LinkAccount.DIAL_S;
@@ -82,7 +82,7 @@ public final class Receipts {
   }
 
   /** Its source keeps to its remainder whatever it is granted, so no grant need be answered. */
-  private static void keepRemainder(Flight flight, LaneLease lane, AttemptReport report) {
+  private static void keepRemainder(LeaderAttempt flight, LaneLease lane, AttemptReport report) {
     Lane most =
         report.getRemainderList().stream()
             .filter(kept -> kept.getLink().equals(lane.account.name))
@@ -98,7 +98,7 @@ public final class Receipts {
     lane.holdAllowance(Math.min(lane.heldAllowanceBytes, most.getAllowanceBytes()));
   }
 
-  private void hearThroughput(Flight flight, double nowS) {
+  private void hearThroughput(LeaderAttempt flight, double nowS) {
     Progress progress = flight.reports.progress();
     fastestBytesPerS =
         flight.throughput.shown.hear(progress, flight.measuredAtS(), fastestBytesPerS);
@@ -124,7 +124,7 @@ public final class Receipts {
   }
 
   /** In round one what is left is known to wait, so it need not be much beside a vast lease. */
-  private static boolean hasPlenty(Flight flight) {
+  private static boolean hasPlenty(LeaderAttempt flight) {
     double leasedBytesPerS = flight.leasedBytesPerS();
     double bytesPerS =
         flight.round() == 1
@@ -136,13 +136,13 @@ public final class Receipts {
   }
 
   /** A hypervisor that no longer says what is left is taken to have plenty. */
-  private static boolean owesMemory(Flight flight, double nowS) {
+  private static boolean owesMemory(LeaderAttempt flight, double nowS) {
     return flight.stage() == Stage.COPYING
         && (nowS - flight.measuredAtS() > Timing.LEASE_S
             || (!flight.near() && flight.remainingBytes() > BUSY_S * flight.memoryBytesPerS()));
   }
 
-  private void hearUse(Flight flight, LaneLease lane, long progressSeq, double nowS) {
+  private void hearUse(LeaderAttempt flight, LaneLease lane, long progressSeq, double nowS) {
     LaneUse use = useOf(lane, flight.reports.progress());
     double beforeS = lane.account.roundTrip.seconds();
     lane.account.roundTrip.measured(use.getRoundTripS(), nowS);
@@ -175,7 +175,7 @@ public final class Receipts {
     }
   }
 
-  private void watchAnswers(Flight flight, LaneLease lane, LaneUse use, double nowS) {
+  private void watchAnswers(LeaderAttempt flight, LaneLease lane, LaneUse use, double nowS) {
     double stalledS = Math.min(use.getStalledS(), nowS - lane.leasedSinceS);
     if (stalledS > Timing.STALLED_S) {
       lane.avoidUntilS = nowS + AVOID_S;
@@ -213,7 +213,7 @@ public final class Receipts {
   }
 
   /** Whether a wider margin is all that it could lack. */
-  private boolean isBusy(Flight flight, LaneLease lane, LaneUse use) {
+  private boolean isBusy(LeaderAttempt flight, LaneLease lane, LaneUse use) {
     return lane.targetBytesPerS > 0
         && lane.grantedBytesPerS > 0
         && use.getStalledS() < BUSY_S + use.getRoundTripS()
@@ -224,7 +224,7 @@ public final class Receipts {
   }
 
   /** The source's process is gone, and its sockets with it. Its rates still run out in time. */
-  public void sourceGone(Flight flight) {
+  public void sourceGone(LeaderAttempt flight) {
     flight.lease.lanes.forEach(Receipts::dropAllowance);
     flight.lease.unlogged = true;
     reroute.run();

@@ -5,7 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import waves.planner.api.Move.Stage;
+import waves.planner.api.AttemptView.Stage;
 import waves.site.HallPair;
 
 /**
@@ -36,16 +36,16 @@ final class Router {
     this.leastAllowanceBytes = leastAllowanceBytes;
   }
 
-  void route(List<Flight> flights, double nowS) {
+  void route(List<LeaderAttempt> flights, double nowS) {
     accounts.links().forEach(link -> link.routedBytesPerS = 0);
-    for (Flight flight : flights) {
+    for (LeaderAttempt flight : flights) {
       for (PathAccount path : flight.lease.paths) {
         path.routedBytesPerS = 0;
         path.fixedBytesPerS = 0;
       }
     }
     Map<HallPair, Long> wanted = new LinkedHashMap<>();
-    for (Flight flight : flights) {
+    for (LeaderAttempt flight : flights) {
       trim(flight, nowS);
       long bytesPerS = shortfall(flight);
       for (LaneLease lane : flight.lease.lanes) {
@@ -62,21 +62,21 @@ final class Router {
         }
       }
     }
-    for (Flight flight : flights) {
+    for (LeaderAttempt flight : flights) {
       fillOpenLanes(flight, nowS);
     }
-    for (Flight flight : flights) {
+    for (LeaderAttempt flight : flights) {
       fillNewLanes(flight, nowS);
       chooseIdleLanes(flight, nowS);
     }
     shareTrickles(flights);
   }
 
-  private static boolean isFixed(Flight flight) {
+  private static boolean isFixed(LeaderAttempt flight) {
     return flight.streaming() && flight.stage() == Stage.SWITCHING;
   }
 
-  private static long shortfall(Flight flight) {
+  private static long shortfall(LeaderAttempt flight) {
     long shortfall = flight.lease.wantedBytesPerS;
     for (LaneLease lane : flight.lease.lanes) {
       shortfall -= lane.targetBytesPerS;
@@ -94,7 +94,7 @@ final class Router {
   }
 
   /** Takes back what a move no longer wants, from its slowest lanes first. */
-  private static void trim(Flight flight, double nowS) {
+  private static void trim(LeaderAttempt flight, double nowS) {
     flight.lease.cutShort &= isFixed(flight);
     for (LaneLease lane : flight.lease.lanes) {
       if (!flight.streaming() || (!isFixed(flight) && nowS < lane.avoidUntilS)) {
@@ -119,13 +119,13 @@ final class Router {
   /**
    * Brings a path back inside its share, at the cost of the newest moves, and last of final copies.
    */
-  private static void shed(PathAccount path, List<Flight> flights, double nowS) {
-    for (Flight flight : flights.reversed()) {
+  private static void shed(PathAccount path, List<LeaderAttempt> flights, double nowS) {
+    for (LeaderAttempt flight : flights.reversed()) {
       if (!isFixed(flight)) {
         cut(flight, path);
       }
     }
-    for (Flight flight : flights.reversed()) {
+    for (LeaderAttempt flight : flights.reversed()) {
       if (isFixed(flight) && nowS - flight.switchover.sinceS() > SPARED_S) {
         flight.lease.cutShort |= cut(flight, path);
       }
@@ -133,7 +133,7 @@ final class Router {
   }
 
   /** Takes from a move what a path has too much of, and returns whether that is anything. */
-  private static boolean cut(Flight flight, PathAccount path) {
+  private static boolean cut(LeaderAttempt flight, PathAccount path) {
     LaneLease lane = flight.lease.lane(path.name);
     if (lane == null || lane.targetBytesPerS == 0 || path.unroutedBytesPerS() >= 0) {
       return false;
@@ -142,7 +142,7 @@ final class Router {
     return true;
   }
 
-  private static void fillOpenLanes(Flight flight, double nowS) {
+  private static void fillOpenLanes(LeaderAttempt flight, double nowS) {
     for (long shortfall = shortfall(flight); shortfall > 0; ) {
       LaneLease best = null;
       for (LaneLease lane : flight.lease.lanes) {
@@ -164,7 +164,7 @@ final class Router {
     }
   }
 
-  private void fillNewLanes(Flight flight, double nowS) {
+  private void fillNewLanes(LeaderAttempt flight, double nowS) {
     for (long shortfall = shortfall(flight); shortfall > 0; ) {
       PathAccount path = emptiestOpenTo(flight, nowS);
       long more = path == null ? 0 : Math.min(shortfall, path.unroutedBytesPerS());
@@ -181,7 +181,7 @@ final class Router {
     flight.pathless = avoiding && emptiestOpenTo(flight, nowS) == null;
   }
 
-  private @Nullable PathAccount emptiestOpenTo(Flight flight, double nowS) {
+  private @Nullable PathAccount emptiestOpenTo(LeaderAttempt flight, double nowS) {
     PathAccount best = null;
     for (PathAccount path : flight.lease.paths) {
       if ((best == null || path.unroutedBytesPerS() > best.unroutedBytesPerS())
@@ -192,12 +192,12 @@ final class Router {
     return best;
   }
 
-  private static boolean isOpenTo(Flight flight, PathAccount path, double nowS) {
+  private static boolean isOpenTo(LeaderAttempt flight, PathAccount path, double nowS) {
     LaneLease lane = flight.lease.lane(path.name);
     return path.usableBytesPerS() > 0 && (lane == null || nowS >= lane.avoidUntilS);
   }
 
-  private void chooseIdleLanes(Flight flight, double nowS) {
+  private void chooseIdleLanes(LeaderAttempt flight, double nowS) {
     List<PathAccount> paths = flight.lease.paths;
     boolean fast =
         !paths.isEmpty()
@@ -231,9 +231,9 @@ final class Router {
   }
 
   /** A handshake spends much of its time waiting for answers, so several share the trickle. */
-  private void shareTrickles(List<Flight> flights) {
+  private void shareTrickles(List<LeaderAttempt> flights) {
     Map<PathAccount, List<LaneLease>> opening = new LinkedHashMap<>();
-    for (Flight flight : flights) {
+    for (LeaderAttempt flight : flights) {
       for (LaneLease lane : flight.lease.lanes) {
         lane.trickleBytesPerS = 0;
         if (lane.wanted

@@ -27,10 +27,10 @@ public final class Session {
   public final String host;
 
   /** The moves that this host sends, for as long as they may hold a lease. */
-  public final List<Flight> sending = new ArrayList<>();
+  public final List<LeaderAttempt> sending = new ArrayList<>();
 
   /** Those of its moves that run up a throttle or a pause, or have yet to have one checked. */
-  public final Set<Flight> metered = new LinkedHashSet<>();
+  public final Set<LeaderAttempt> metered = new LinkedHashSet<>();
 
   /** The moves to this host for which its next grant asks it to report at once. */
   public final List<LastCall> calls = new ArrayList<>();

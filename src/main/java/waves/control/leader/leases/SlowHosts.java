@@ -26,7 +26,7 @@ public final class SlowHosts {
   /** Among fewer busy hosts than this, no shortfall can be called common. */
   private static final int LEAST_CROWD = 4;
 
-  private final Collection<Flight> flights;
+  private final Collection<LeaderAttempt> flights;
   private final Window window;
   private final Map<String, HostRate> hosts = new LinkedHashMap<>();
 
@@ -38,7 +38,7 @@ public final class SlowHosts {
   private double busyAtS;
 
   /** {@code flights} is a live view. */
-  SlowHosts(Collection<Flight> flights, Window window) {
+  SlowHosts(Collection<LeaderAttempt> flights, Window window) {
     this.flights = flights;
     this.window = window;
   }
@@ -59,11 +59,11 @@ public final class SlowHosts {
     return ceiling.bytesPerS();
   }
 
-  boolean limits(Flight flight) {
+  boolean limits(LeaderAttempt flight) {
     return rates.containsKey(flight.sender.host) || rates.containsKey(flight.receiver.host);
   }
 
-  void measured(Flight flight, Throughput.Span span, double nowS) {
+  void measured(LeaderAttempt flight, Throughput.Span span, double nowS) {
     ceiling.shown(flight.throughput.shown.possibleBytesPerS(Double.POSITIVE_INFINITY));
     rateOf(flight.source(), flight).note(span.leasedBytes(), span.forSourceBytes(), nowS);
     rateOf(flight.destination(), flight).note(span.leasedBytes(), span.forDestinationBytes(), nowS);
@@ -74,7 +74,7 @@ public final class SlowHosts {
    * no fault of their hosts. Those that were not already found slow start afresh.
    */
   void excuse(LinkAccount link) {
-    for (Flight flight : flights) {
+    for (LeaderAttempt flight : flights) {
       if (flight.lease.crosses(link, lane -> lane.heldBytesPerS > 0)) {
         flight.throughput.interrupt(flight.measuredAtS());
         for (String host : List.of(flight.sender.host, flight.receiver.host)) {
@@ -87,7 +87,7 @@ public final class SlowHosts {
     }
   }
 
-  private HostRate rateOf(Host host, Flight flight) {
+  private HostRate rateOf(Host host, LeaderAttempt flight) {
     return hosts.computeIfAbsent(
         host.name(),
         name ->
@@ -98,7 +98,7 @@ public final class SlowHosts {
                 () -> leasedBytesPerS(name)));
   }
 
-  private Stream<Flight> flightsOf(String host) {
+  private Stream<LeaderAttempt> flightsOf(String host) {
     return flights.stream()
         .filter(flight -> flight.sender.host.equals(host) || flight.receiver.host.equals(host));
   }
@@ -137,7 +137,7 @@ public final class SlowHosts {
   /** The sums are made once for a review, when they are first needed. */
   private double leasedBytesPerS(String host) {
     if (leased.isEmpty()) {
-      for (Flight flight : flights) {
+      for (LeaderAttempt flight : flights) {
         leased.merge(flight.sender.host, flight.leasedBytesPerS(), Double::sum);
         leased.merge(flight.receiver.host, flight.leasedBytesPerS(), Double::sum);
       }
@@ -169,7 +169,7 @@ public final class SlowHosts {
   /** The destinations, if most of them seem slow at once and a wider margin has yet to be tried. */
   private Set<String> waitingForMargin() {
     Set<String> destinations = new HashSet<>();
-    for (Flight flight : flights) {
+    for (LeaderAttempt flight : flights) {
       if (flight.lease.wantedBytesPerS > 0) {
         destinations.add(flight.receiver.host);
       }

@@ -5,7 +5,7 @@ import com.google.common.collect.Multiset;
 import java.util.List;
 import java.util.Set;
 import waves.control.Timing;
-import waves.planner.api.Move.Stage;
+import waves.planner.api.AttemptView.Stage;
 import waves.site.HallPair;
 
 /**
@@ -27,14 +27,14 @@ final class Successors {
    *
    * @param flights oldest first, which is the order in which waiting moves get their rates
    */
-  static void prime(List<Flight> flights, Set<Session> toGrant, double nowS) {
+  static void prime(List<LeaderAttempt> flights, Set<Session> toGrant, double nowS) {
     Multiset<HallPair> vacancies = HashMultiset.create();
-    for (Flight flight : flights) {
+    for (LeaderAttempt flight : flights) {
       if (isEnding(flight, nowS)) {
         vacancies.add(flight.halls());
       }
     }
-    for (Flight flight : flights) {
+    for (LeaderAttempt flight : flights) {
       if (vacancies.isEmpty()) {
         return;
       }
@@ -48,7 +48,7 @@ final class Successors {
     }
   }
 
-  private static boolean isEnding(Flight flight, double nowS) {
+  private static boolean isEnding(LeaderAttempt flight, double nowS) {
     double sinceReportS = Math.min(nowS - flight.measuredAtS(), Timing.REPORT_S);
     double gainBytesPerS = flight.memoryBytesPerS() - flight.dirtyBytesPerS();
     return flight.streaming()
@@ -59,7 +59,7 @@ final class Successors {
         && flight.remainingBytes() < (sinceReportS + AHEAD_S) * gainBytesPerS;
   }
 
-  private static boolean isWaiting(Flight flight) {
+  private static boolean isWaiting(LeaderAttempt flight) {
     return flight.stage() == Stage.STANDBY && flight.able() && flight.lease.wantedBytesPerS == 0;
   }
 
@@ -67,7 +67,7 @@ final class Successors {
    * A copy that can be throttled is ended if it stands still, and a group's members begin by their
    * own timetable. A copy of disks would slow the guest's writes while it waited.
    */
-  private static boolean mayBeginEarly(Flight flight) {
+  private static boolean mayBeginEarly(LeaderAttempt flight) {
     return !flight.seeding
         && flight.commitsAlone()
         && !flight.expectsThrottle()

@@ -35,17 +35,17 @@ public final class Switchover {
 
   private State state = State.RUNNING;
   private boolean deciding;
-  private double fitAtS = Flight.NEVER;
-  private double slowLogSinceS = Flight.NEVER;
-  private double firstOrderedAtS = Flight.NEVER;
-  private double orderedAtS = Flight.NEVER;
-  private double giveUpS = Flight.NEVER;
+  private double fitAtS = LeaderAttempt.NEVER;
+  private double slowLogSinceS = LeaderAttempt.NEVER;
+  private double firstOrderedAtS = LeaderAttempt.NEVER;
+  private double orderedAtS = LeaderAttempt.NEVER;
+  private double giveUpS = LeaderAttempt.NEVER;
   private double finalCopyS = Double.NaN;
-  private double stoppedAtS = Flight.NEVER;
-  private double committingSinceS = Flight.NEVER;
+  private double stoppedAtS = LeaderAttempt.NEVER;
+  private double committingSinceS = LeaderAttempt.NEVER;
 
   /** The last order, until the source has reported from a time when it could no longer obey it. */
-  private double unansweredSinceS = Flight.NEVER;
+  private double unansweredSinceS = LeaderAttempt.NEVER;
 
   private double obeyableUntilS;
 
@@ -63,7 +63,7 @@ public final class Switchover {
   /** Returns for how long a slow log has kept it waiting. */
   public double defer(boolean logIsSlow, double nowS) {
     enter(State.DEFERRED);
-    slowLogSinceS = logIsSlow ? Math.min(slowLogSinceS, nowS) : Flight.NEVER;
+    slowLogSinceS = logIsSlow ? Math.min(slowLogSinceS, nowS) : LeaderAttempt.NEVER;
     return logIsSlow ? nowS - slowLogSinceS : 0;
   }
 
@@ -75,7 +75,7 @@ public final class Switchover {
    */
   public void order(double copyS, double allowedS, double nowS) {
     enter(State.ORDERED);
-    slowLogSinceS = Flight.NEVER;
+    slowLogSinceS = LeaderAttempt.NEVER;
     firstOrderedAtS = Math.min(firstOrderedAtS, nowS);
     orderedAtS = nowS;
     finalCopyS = copyS;
@@ -91,14 +91,14 @@ public final class Switchover {
 
   public void callOff() {
     state = State.RUNNING;
-    orderedAtS = Flight.NEVER;
-    giveUpS = Flight.NEVER;
+    orderedAtS = LeaderAttempt.NEVER;
+    giveUpS = LeaderAttempt.NEVER;
   }
 
   /** Takes a report that its source sent at this time or later. */
   public void heard(boolean stillCopying, double sentAtS) {
     if (!stillCopying || sentAtS > obeyableUntilS) {
-      unansweredSinceS = Flight.NEVER;
+      unansweredSinceS = LeaderAttempt.NEVER;
     }
   }
 
@@ -111,7 +111,7 @@ public final class Switchover {
 
   /** Its source has reported it stopped. The first report stands. */
   void stopped(double atS) {
-    stoppedAtS = stoppedAtS == Flight.NEVER ? atS : stoppedAtS;
+    stoppedAtS = stoppedAtS == LeaderAttempt.NEVER ? atS : stoppedAtS;
   }
 
   public void committing(double nowS) {

@@ -2,7 +2,7 @@ package waves.control.leader.leases;
 
 import java.util.ArrayList;
 import java.util.List;
-import waves.planner.api.Move.Stage;
+import waves.planner.api.AttemptView.Stage;
 
 /**
  * Gathers moves onto fewer links. Handovers leave each move with slivers of every link, and a thin
@@ -22,11 +22,11 @@ final class Untangler {
     ampleBytes = AMPLE_ALLOWANCES * leastAllowanceBytes;
   }
 
-  void untangle(List<Flight> flights, Window window) {
-    List<Flight> spread = new ArrayList<>();
-    for (Flight flight : flights) {
+  void untangle(List<LeaderAttempt> flights, Window window) {
+    List<LeaderAttempt> spread = new ArrayList<>();
+    for (LeaderAttempt flight : flights) {
       if (isWorthGathering(flight, window)) {
-        for (Flight other : spread) {
+        for (LeaderAttempt other : spread) {
           if (flight.halls().equals(other.halls())) {
             swap(flight, other);
           }
@@ -36,7 +36,7 @@ final class Untangler {
     }
   }
 
-  private boolean isWorthGathering(Flight flight, Window window) {
+  private boolean isWorthGathering(LeaderAttempt flight, Window window) {
     int flowing = 0;
     boolean thin = false;
     for (LaneLease lane : flight.lease.lanes) {
@@ -51,7 +51,7 @@ final class Untangler {
         && flight.remainingBytes() > LEAST_LEFT_S * flight.lease.wantedBytesPerS;
   }
 
-  private static void swap(Flight one, Flight other) {
+  private static void swap(LeaderAttempt one, LeaderAttempt other) {
     for (LaneLease given : one.lease.lanes) {
       for (LaneLease taken : one.lease.lanes) {
         LaneLease theirGiven = other.lease.lane(taken.account.name);

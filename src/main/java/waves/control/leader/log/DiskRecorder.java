@@ -9,13 +9,13 @@ import waves.control.proto.Entry;
 
 /** Keeps the schedulers' disks in the log, by which a later leader notices a restore. */
 public final class DiskRecorder {
-  private final Outbox outbox;
+  private final SubmittedEntries outbox;
   private final SchedulerEffects effects;
   private Map<String, Long> recorded;
   private boolean beginning;
 
   /** It must be the first to submit in its term, so that a new era precedes every decision. */
-  public DiskRecorder(Ledger ledger, Outbox outbox, SchedulerEffects effects) {
+  public DiskRecorder(Ledger ledger, SubmittedEntries outbox, SchedulerEffects effects) {
     this.outbox = outbox;
     this.effects = effects;
     recorded = ledger.era().getGenerationsMap();
@@ -29,7 +29,7 @@ public final class DiskRecorder {
   /** A leader that has led throughout knows that its log is whole, whatever disks have changed. */
   public void tick() {
     if (!effects.diskGenerations().equals(recorded)) {
-      record(false, Outbox.Then.NOTHING);
+      record(false, SubmittedEntries.Then.NOTHING);
     }
   }
 
@@ -40,7 +40,7 @@ public final class DiskRecorder {
     }
   }
 
-  private void record(boolean beginsEra, Outbox.Then then) {
+  private void record(boolean beginsEra, SubmittedEntries.Then then) {
     recorded = effects.diskGenerations();
     Disks.Builder disks = Disks.newBuilder().putAllGenerations(recorded).setBeginsEra(beginsEra);
     outbox.submit(Entry.newBuilder().setDisks(disks), then);

@@ -4,7 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
 import waves.control.leader.impediments.UnprovedNetworks;
-import waves.control.leader.leases.Flight;
+import waves.control.leader.leases.LeaderAttempt;
 import waves.control.ledger.FailedChecks;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
@@ -20,14 +20,14 @@ import waves.site.Subnets;
  * their check, with those that have failed it, are at most one more than a drain may lose. So the
  * first few of a drain go ahead alone, and a fault that only later guests meet costs no more.
  */
-public record Canaries(Ledger ledger, Collection<Flight> flights) {
+public record Canaries(Ledger ledger, Collection<LeaderAttempt> flights) {
   /** Whether the unit may stop now. A larger group goes alone, and a split one never waits. */
-  boolean allow(List<Flight> unit) {
+  boolean allow(List<LeaderAttempt> unit) {
     long checked = unit.stream().filter(Canaries::canFail).count();
     if (checked == 0 || ledger.fleet().isSplit(unit.getFirst().vm.affinityGroup())) {
       return true;
     }
-    List<Flight> awaited = flights.stream().filter(Canaries::awaitsCheck).toList();
+    List<LeaderAttempt> awaited = flights.stream().filter(Canaries::awaitsCheck).toList();
     return (awaited.isEmpty()
             || awaited.size() + checked <= FailedChecks.untilPause(ledger, unit.getFirst().attempt))
         && unit.stream()
@@ -35,11 +35,12 @@ public record Canaries(Ledger ledger, Collection<Flight> flights) {
   }
 
   /** Without {@code --verify}, a guest that can only pass or go unchecked holds up no other. */
-  private static boolean canFail(Flight flight) {
+  private static boolean canFail(LeaderAttempt flight) {
     return flight.attempt.hasCheck() || flight.reports.source().getCheckCanFail();
   }
 
-  private boolean hasPlace(Flight flight, List<Flight> unit, List<Flight> awaited) {
+  private boolean hasPlace(
+      LeaderAttempt flight, List<LeaderAttempt> unit, List<LeaderAttempt> awaited) {
     boolean unprobed = UnprovedNetworks.isUnprobed(flight, flights);
     String hall = flight.destination().hall();
     Fleet fleet = ledger.fleet();
@@ -59,13 +60,16 @@ public record Canaries(Ledger ledger, Collection<Flight> flights) {
   }
 
   private static boolean fit(
-      long places, List<Flight> unit, List<Flight> awaited, Predicate<Flight> counts) {
+      long places,
+      List<LeaderAttempt> unit,
+      List<LeaderAttempt> awaited,
+      Predicate<LeaderAttempt> counts) {
     long ahead = awaited.stream().filter(counts).count();
     return ahead == 0 ? places > 0 : ahead + unit.stream().filter(counts).count() <= places;
   }
 
   /** A move that waits for a failed host would hold up all others for as long. */
-  private static boolean awaitsCheck(Flight flight) {
+  private static boolean awaitsCheck(LeaderAttempt flight) {
     if (!canFail(flight) || !flight.sender.connected) {
       return false;
     }

@@ -1,7 +1,7 @@
 package waves.control.leader.moves;
 
 import org.jspecify.annotations.Nullable;
-import waves.control.leader.leases.Flight;
+import waves.control.leader.leases.LeaderAttempt;
 import waves.control.leader.leases.Session;
 import waves.control.ledger.Ledger;
 import waves.control.proto.Attempt;
@@ -16,7 +16,7 @@ import waves.control.proto.Step;
  * log may have had any outcome, so a stopped copy is resumed or dropped only on the other host's
  * word.
  */
-public record Doubt(Flight flight, Held source, Held destination) {
+public record Doubt(LeaderAttempt flight, Held source, Held destination) {
   /** What one host holds of the VM. */
   public enum Held {
     UNKNOWN,
@@ -27,7 +27,7 @@ public record Doubt(Flight flight, Held source, Held destination) {
     NOTHING
   }
 
-  public static Doubt of(Flight flight, Ledger ledger) {
+  public static Doubt of(LeaderAttempt flight, Ledger ledger) {
     return new Doubt(
         flight,
         held(flight.sender, flight.reports.source(), flight.attempt, ledger),

@@ -3,8 +3,8 @@ package waves.control.leader.moves;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.math.Quantiles;
 import java.util.Queue;
-import waves.control.leader.leases.Flight;
-import waves.planner.api.Move.Stage;
+import waves.control.leader.leases.LeaderAttempt;
+import waves.planner.api.AttemptView.Stage;
 
 /** What this leader has seen of the hosts' hypervisors, for plans to go by. */
 public final class HypervisorTimes {
@@ -14,7 +14,7 @@ public final class HypervisorTimes {
   private double sweepS;
 
   /** Takes in a move that has just been reported on. That of a shut-off VM starts no process. */
-  public void note(Flight flight, Stage before, double nowS) {
+  public void note(LeaderAttempt flight, Stage before, double nowS) {
     if (flight.attempt.getShutOff()) {
       return;
     }

@@ -3,7 +3,7 @@ package waves.control.leader.moves;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import waves.control.leader.leases.Flight;
+import waves.control.leader.leases.LeaderAttempt;
 import waves.control.leader.leases.Reports;
 import waves.control.proto.Outcome;
 import waves.control.proto.Step;
@@ -13,9 +13,9 @@ import waves.control.proto.Step;
  * gives away, they may have been committed since, and only their destinations can tell.
  */
 public final class InheritedMoves {
-  private final List<Flight> flights = new ArrayList<>();
+  private final List<LeaderAttempt> flights = new ArrayList<>();
 
-  public void addAll(Collection<Flight> inherited) {
+  public void addAll(Collection<LeaderAttempt> inherited) {
     flights.addAll(inherited);
   }
 
@@ -25,7 +25,7 @@ public final class InheritedMoves {
       return List.of();
     }
     flights.removeIf(flight -> !flight.undecided() || isRuledOut(flight.reports));
-    return flights.stream().map(Flight::attempt).toList();
+    return flights.stream().map(LeaderAttempt::attempt).toList();
   }
 
   private static boolean isRuledOut(Reports reports) {

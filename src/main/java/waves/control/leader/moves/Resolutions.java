@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.agents.AgentRegistry;
-import waves.control.leader.leases.Flight;
+import waves.control.leader.leases.LeaderAttempt;
 import waves.control.leader.leases.Session;
-import waves.control.leader.log.Outbox;
+import waves.control.leader.log.SubmittedEntries;
 import waves.control.ledger.Ledger;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
@@ -31,14 +31,15 @@ public final class Resolutions {
 
   private final Ledger ledger;
   private final AgentRegistry registry;
-  private final Flights flights;
+  private final LeaderAttempts flights;
   private final double rollCallEndsAtS;
   private final List<Held> held = new ArrayList<>();
 
   /** While a command is submitted, its own request for listings. Others may have followed it. */
   private long relist;
 
-  public Resolutions(Ledger ledger, AgentRegistry registry, Flights flights, double electedAtS) {
+  public Resolutions(
+      Ledger ledger, AgentRegistry registry, LeaderAttempts flights, double electedAtS) {
     this.ledger = ledger;
     this.registry = registry;
     this.flights = flights;
@@ -47,7 +48,7 @@ public final class Resolutions {
 
   /** Submits once the agents have had their chance to contradict the command. */
   public void whenKnown(Command command, DoubleConsumer submit, double nowS) {
-    Flight flight = inDoubt(command);
+    LeaderAttempt flight = inDoubt(command);
     if (flight == null) {
       submitIfKnown(new Held(command, submit, 0, Session.LONG_AGO), nowS);
       return;
@@ -75,7 +76,7 @@ public final class Resolutions {
         waitedS < RELISTING_S && (registry.relisting() > 0 || registry.isCallingRoll());
     boolean sourceIsListing =
         waitedS < SOURCE_RELISTING_S
-            && inDoubt(each.command) instanceof Flight flight
+            && inDoubt(each.command) instanceof LeaderAttempt flight
             && registry.reachable(flight.sender.host)
             && !flight.sender.isThroughWith(each.relist);
     if (unheard || unlisted || sourceIsListing) {
@@ -91,9 +92,10 @@ public final class Resolutions {
    *
    * @return what must follow the entry, in place of {@code answer}
    */
-  public Outbox.Then check(Entry.Builder entry, Outbox.Then answer, double nowS) {
+  public SubmittedEntries.Then check(
+      Entry.Builder entry, SubmittedEntries.Then answer, double nowS) {
     Command command = entry.getCommand();
-    Flight flight = inDoubt(command);
+    LeaderAttempt flight = inDoubt(command);
     String objection =
         switch (command.getBodyCase()) {
           case RESOLVE_VM -> againstResuming(command.getResolveVm(), flight);
@@ -113,7 +115,7 @@ public final class Resolutions {
     return answer;
   }
 
-  private @Nullable Flight inDoubt(Command command) {
+  private @Nullable LeaderAttempt inDoubt(Command command) {
     if (!command.hasResolveVm()) {
       return null;
     }
@@ -124,7 +126,7 @@ public final class Resolutions {
         .orElse(null);
   }
 
-  private @Nullable String againstResuming(String vm, @Nullable Flight flight) {
+  private @Nullable String againstResuming(String vm, @Nullable LeaderAttempt flight) {
     if (flight == null) {
       return "the destination of %s has not reported it gone; if that host is off, resolve the host"
           .formatted(vm);
@@ -160,7 +162,7 @@ public final class Resolutions {
   }
 
   /** Whether the destination has the guest whole, and the source has nothing to resume. */
-  private boolean holdsOnlyCopy(Flight flight) {
+  private boolean holdsOnlyCopy(LeaderAttempt flight) {
     return !ledger.agent(flight.receiver.host).getOff()
         && flight.reports.destination().getCopy() == GuestState.PAUSED
         && (ledger.agent(flight.sender.host).getOff()
@@ -168,7 +170,7 @@ public final class Resolutions {
   }
 
   /** A revert ends the destination's own stopped copy, and no other. */
-  private boolean holdsAnother(String host, Flight flight) {
+  private boolean holdsAnother(String host, LeaderAttempt flight) {
     Listing listing = registry.currentListing(host);
     boolean ownStopped =
         host.equals(flight.receiver.host)

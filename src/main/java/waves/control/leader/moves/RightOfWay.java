@@ -5,7 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import waves.control.Tuning;
-import waves.control.leader.leases.Flight;
+import waves.control.leader.leases.LeaderAttempt;
 import waves.control.leader.leases.Session;
 import waves.planner.model.PauseBudget;
 
@@ -27,9 +27,9 @@ public final class RightOfWay {
   /** On shared cores the streams are the likely cause, and get only a short turn between waits. */
   private static final double SHARED_AHEAD_AGAIN_S = 2.5;
 
-  private final Set<Flight> members = new HashSet<>();
+  private final Set<LeaderAttempt> members = new HashSet<>();
   private final Set<Session> hosts = new HashSet<>();
-  private final Collection<Flight> undecided;
+  private final Collection<LeaderAttempt> undecided;
   private final Set<Session> toGrant;
   private final StopGate gate;
   private final boolean sharedCores;
@@ -39,19 +39,22 @@ public final class RightOfWay {
 
   /** {@code undecided} is a live view. {@code toGrant} gains each host that is to be told. */
   RightOfWay(
-      Collection<Flight> undecided, Set<Session> toGrant, StopGate gate, boolean sharedCores) {
+      Collection<LeaderAttempt> undecided,
+      Set<Session> toGrant,
+      StopGate gate,
+      boolean sharedCores) {
     this.gate = gate;
     this.sharedCores = sharedCores;
     this.undecided = undecided;
     this.toGrant = toGrant;
   }
 
-  static boolean isLarge(List<Flight> unit) {
+  static boolean isLarge(List<LeaderAttempt> unit) {
     return unit.size() >= Tuning.LARGE_GROUP;
   }
 
   /** For a unit that is fit to stop. Returns whether it should wait. */
-  boolean clearAhead(List<Flight> unit, double limitS, double nowS) {
+  boolean clearAhead(List<LeaderAttempt> unit, double limitS, double nowS) {
     boolean slow = gate.giveUpLargeS(limitS, nowS) < PauseBudget.giveUpS(limitS);
     if (!slow || !isDue(unit)) {
       return false;
@@ -65,21 +68,21 @@ public final class RightOfWay {
     return waits;
   }
 
-  void stopping(List<Flight> unit, double nowS) {
+  void stopping(List<LeaderAttempt> unit, double nowS) {
     if (isDue(unit)) {
       take(unit, nowS);
       stopped = true;
     }
   }
 
-  private boolean isDue(List<Flight> unit) {
+  private boolean isDue(List<LeaderAttempt> unit) {
     return sharedCores || isLarge(unit);
   }
 
-  private void take(List<Flight> unit, double nowS) {
+  private void take(List<LeaderAttempt> unit, double nowS) {
     untilS = nowS + StopGate.STUCK_S;
     members.addAll(unit);
-    for (Flight member : unit) {
+    for (LeaderAttempt member : unit) {
       hosts.add(member.sender);
       hosts.add(member.receiver);
     }
@@ -89,7 +92,7 @@ public final class RightOfWay {
     return !members.isEmpty();
   }
 
-  boolean isHeldBy(Flight flight) {
+  boolean isHeldBy(LeaderAttempt flight) {
     return stopped && members.contains(flight);
   }
 
@@ -97,12 +100,13 @@ public final class RightOfWay {
     if (members.isEmpty()) {
       return;
     }
-    if (nowS > untilS || (stopped && members.stream().noneMatch(Flight::keepsGuestStopped))) {
+    if (nowS > untilS
+        || (stopped && members.stream().noneMatch(LeaderAttempt::keepsGuestStopped))) {
       stopped = false;
       members.clear();
       hosts.clear();
     }
-    for (Flight flight : undecided) {
+    for (LeaderAttempt flight : undecided) {
       boolean yields =
           !flight.isSwitching()
               && !members.contains(flight)

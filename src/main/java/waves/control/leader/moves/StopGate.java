@@ -9,7 +9,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.grants.LogSpeed;
 import waves.control.leader.grants.Peak;
-import waves.control.leader.leases.Flight;
+import waves.control.leader.leases.LeaderAttempt;
 import waves.planner.model.PauseBudget;
 
 /**
@@ -82,11 +82,11 @@ public final class StopGate {
   /** Since when a slow log has kept guests from stopping, and the latest one's downtime limit. */
   private record Deferral(double sinceS, double limitS) {}
 
-  private final Collection<Flight> undecided;
+  private final Collection<LeaderAttempt> undecided;
   private final LogSpeed log;
   private final BooleanSupplier logIsIdle;
   private final Peak slowestLanding = new Peak(LANDING_MEMORY_S);
-  private final Map<Flight, Turn> turns = new LinkedHashMap<>();
+  private final Map<LeaderAttempt, Turn> turns = new LinkedHashMap<>();
   private final List<Hold> holds = new ArrayList<>();
   private int window = 1;
   private @Nullable Deferral deferral;
@@ -95,14 +95,14 @@ public final class StopGate {
   private double usualLandingS;
 
   /** {@code undecided} is a live view. */
-  StopGate(Collection<Flight> undecided, LogSpeed log, BooleanSupplier logIsIdle) {
+  StopGate(Collection<LeaderAttempt> undecided, LogSpeed log, BooleanSupplier logIsIdle) {
     this.logIsIdle = logIsIdle;
     this.undecided = undecided;
     this.log = log;
   }
 
   /** Returns whether the unit may be stopped now, and if so counts it as switching over. */
-  boolean admit(List<Flight> unit, double limitS, double copyS, double nowS) {
+  boolean admit(List<LeaderAttempt> unit, double limitS, double copyS, double nowS) {
     if (turns.entrySet().removeIf(turn -> isOver(turn.getKey(), turn.getValue(), nowS))) {
       narrow();
     }
@@ -135,12 +135,12 @@ public final class StopGate {
     log.steady.endLull();
   }
 
-  private static boolean isOver(Flight flight, Turn turn, double nowS) {
+  private static boolean isOver(LeaderAttempt flight, Turn turn, double nowS) {
     return nowS - turn.atS > STUCK_S || !flight.isSwitching();
   }
 
   /** The guest runs at its destination. */
-  void landed(Flight flight, double decidedAtS, double resumedAtS, double nowS) {
+  void landed(LeaderAttempt flight, double decidedAtS, double resumedAtS, double nowS) {
     double landingS = Math.min(resumedAtS - decidedAtS, SLOWEST_LANDING_S);
     slowestLanding.note(landingS, nowS);
     if (landingS < SLOWEST_LANDING_S) {
@@ -229,7 +229,7 @@ public final class StopGate {
 
   /** Whether a guest has just been stopped, and its outcome is not yet in the log. */
   public boolean isDecisionAwaited(double nowS) {
-    for (Flight flight : undecided) {
+    for (LeaderAttempt flight : undecided) {
       if (flight.isSwitching() && nowS - flight.switchover.sinceS() <= STUCK_S) {
         return true;
       }
@@ -256,7 +256,7 @@ public final class StopGate {
     if (holds.isEmpty()) {
       return;
     }
-    boolean noneStopped = undecided.stream().noneMatch(Flight::isSwitching);
+    boolean noneStopped = undecided.stream().noneMatch(LeaderAttempt::isSwitching);
     for (Hold hold : List.copyOf(holds)) {
       Work work = hold.work;
       if (work != null && (noneStopped || nowS >= hold.patientUntilS)) {

@@ -13,18 +13,19 @@ import org.jspecify.annotations.Nullable;
 import waves.control.Timing;
 import waves.control.leader.agents.LossWatch;
 import waves.control.leader.agents.WallClockCheck;
-import waves.control.leader.leases.Flight;
 import waves.control.leader.leases.LastCall;
+import waves.control.leader.leases.LeaderAttempt;
 import waves.control.leader.leases.Leases;
 import waves.control.leader.leases.Session;
-import waves.control.leader.log.Outbox;
+import waves.control.leader.log.SubmittedEntries;
 import waves.control.ledger.Admissions;
+import waves.control.ledger.Journeys;
 import waves.control.ledger.Ledger;
 import waves.control.proto.Abort;
 import waves.control.proto.Commit;
 import waves.control.proto.Entry;
 import waves.control.proto.Step;
-import waves.planner.api.Move.Stage;
+import waves.planner.api.AttemptView.Stage;
 import waves.planner.model.Encoding;
 import waves.planner.model.PauseBudget;
 import waves.planner.model.WireRate;
@@ -58,12 +59,12 @@ public final class Switchovers {
 
   /** Looks at a unit, and returns when it should be looked at again. */
   private interface Review {
-    double of(List<Flight> unit, boolean whole, double nowS);
+    double of(List<LeaderAttempt> unit, boolean whole, double nowS);
   }
 
   private final Ledger ledger;
   private final LossWatch losses;
-  private final Outbox outbox;
+  private final SubmittedEntries outbox;
   private final WallClockCheck clocks;
   private final Leases leases;
   private final StopGate gate;
@@ -78,7 +79,7 @@ public final class Switchovers {
   public Switchovers(
       Ledger ledger,
       LossWatch losses,
-      Outbox outbox,
+      SubmittedEntries outbox,
       WallClockCheck clocks,
       Leases leases,
       StopGate gate,
@@ -105,33 +106,36 @@ public final class Switchovers {
    *
    * @return the next time at which a switchover under way runs out
    */
-  public double decide(Collection<Flight> undecided, double nowS) {
+  public double decide(Collection<LeaderAttempt> undecided, double nowS) {
     HallPair halls = null;
     double roundTripS = 0;
-    for (Flight flight : undecided) {
+    for (LeaderAttempt flight : undecided) {
       if (!flight.halls().equals(halls)) {
         halls = flight.halls();
         roundTripS = leases.accounts().roundTripS(halls);
       }
       abortIfBroken(flight, roundTripS, nowS);
     }
-    return eachUnit(undecided, Flight::isSwitching, this::decideUnit, nowS);
+    return eachUnit(undecided, LeaderAttempt::isSwitching, this::decideUnit, nowS);
   }
 
   /** Stops the units that are fit and whose turn it is, and returns when to look again. */
-  public double order(Collection<Flight> undecided, double nowS) {
-    for (Flight flight : undecided) {
+  public double order(Collection<LeaderAttempt> undecided, double nowS) {
+    for (LeaderAttempt flight : undecided) {
       flight.switchover.reconsider();
     }
-    return eachUnit(undecided, Flight::near, this::orderUnit, nowS);
+    return eachUnit(undecided, LeaderAttempt::near, this::orderUnit, nowS);
   }
 
   /** Reviews each lone VM that is chosen, and each group of which a member is. */
   private double eachUnit(
-      Collection<Flight> undecided, Predicate<Flight> chosen, Review review, double nowS) {
-    double dueAtS = Flight.NEVER;
-    Map<String, List<Flight>> groups = new LinkedHashMap<>();
-    for (Flight flight : undecided) {
+      Collection<LeaderAttempt> undecided,
+      Predicate<LeaderAttempt> chosen,
+      Review review,
+      double nowS) {
+    double dueAtS = LeaderAttempt.NEVER;
+    Map<String, List<LeaderAttempt>> groups = new LinkedHashMap<>();
+    for (LeaderAttempt flight : undecided) {
       if (flight.switchover.isDeciding() || !chosen.test(flight)) {
         continue;
       }
@@ -142,20 +146,20 @@ public final class Switchovers {
       }
     }
     if (!groups.isEmpty()) {
-      for (Flight flight : undecided) {
-        List<Flight> unit = groups.get(flight.vm.affinityGroup());
+      for (LeaderAttempt flight : undecided) {
+        List<LeaderAttempt> unit = groups.get(flight.vm.affinityGroup());
         if (unit != null && !flight.switchover.isDeciding() && !flight.commitsAlone()) {
           unit.add(flight);
         }
       }
-      for (List<Flight> unit : groups.values()) {
+      for (List<LeaderAttempt> unit : groups.values()) {
         dueAtS = Math.min(dueAtS, review.of(unit, isWhole(unit), nowS));
       }
     }
     return dueAtS;
   }
 
-  private void abortIfBroken(Flight flight, double roundTripS, double nowS) {
+  private void abortIfBroken(LeaderAttempt flight, double roundTripS, double nowS) {
     if (flight.reports.failed()) {
       String failure = flight.reports.source().getFailure();
       abort(
@@ -174,25 +178,25 @@ public final class Switchovers {
     }
   }
 
-  private boolean isWhole(List<Flight> unit) {
-    Flight first = unit.getFirst();
+  private boolean isWhole(List<LeaderAttempt> unit) {
+    LeaderAttempt first = unit.getFirst();
     return unit.size()
         == ledger.fleet().toCross(first.vm.affinityGroup(), first.destination().hall()).size();
   }
 
-  private static double limitS(List<Flight> unit) {
-    double limitS = Flight.NEVER;
-    for (Flight flight : unit) {
+  private static double limitS(List<LeaderAttempt> unit) {
+    double limitS = LeaderAttempt.NEVER;
+    for (LeaderAttempt flight : unit) {
       limitS = Math.min(limitS, flight.limitS());
     }
     return limitS;
   }
 
   /** As the gate says, or sooner where the decision has far to go. */
-  private double giveUpS(List<Flight> unit, double nowS) {
+  private double giveUpS(List<LeaderAttempt> unit, double nowS) {
     double limitS = limitS(unit);
     double landingS = 0;
-    for (Flight flight : unit) {
+    for (LeaderAttempt flight : unit) {
       landingS = Math.max(landingS, flight.distances().landingS(gate.commitS(nowS)));
     }
     double gateS =
@@ -200,25 +204,26 @@ public final class Switchovers {
     return Math.min(gateS, PauseBudget.giveUpS(limitS) - landingS);
   }
 
-  private double decideUnit(List<Flight> unit, boolean whole, double nowS) {
-    double beganAtS = Flight.NEVER;
-    double orderedS = Flight.NEVER;
+  private double decideUnit(List<LeaderAttempt> unit, boolean whole, double nowS) {
+    double beganAtS = LeaderAttempt.NEVER;
+    double orderedS = LeaderAttempt.NEVER;
     // Only for a stop that an earlier leader ordered, whose time may be long over.
     double answerDueAtS = Session.LONG_AGO;
     boolean allHeard = true;
     boolean ready = true;
     boolean arrived = true;
     // Shut-off members are barred ahead of the rest, and the pause begins only with those.
-    List<Flight> running = running(unit);
-    List<Flight> timed = running.stream().anyMatch(Flight::isSwitching) ? running : shutOff(unit);
-    for (Flight flight : timed) {
+    List<LeaderAttempt> running = running(unit);
+    List<LeaderAttempt> timed =
+        running.stream().anyMatch(LeaderAttempt::isSwitching) ? running : shutOff(unit);
+    for (LeaderAttempt flight : timed) {
       beganAtS =
           Math.min(beganAtS, unit.size() == 1 ? pausedSinceS(flight) : flight.switchover.sinceS());
       arrived &=
           flight.reports.sourceStep() == Step.READY || flight.reports.source().getConfirmed();
       orderedS = Math.min(orderedS, flight.switchover.giveUpS());
     }
-    for (Flight flight : unit) {
+    for (LeaderAttempt flight : unit) {
       ready &=
           flight.reports.sourceStep() == Step.READY
               && flight.receiver.connected
@@ -230,10 +235,10 @@ public final class Switchovers {
     }
     if (whole && ready) {
       commit(unit, nowS);
-      return Flight.NEVER;
+      return LeaderAttempt.NEVER;
     }
     // An abort of a large group takes as long as its commit, so its order's time is never cut.
-    boolean asOrdered = RightOfWay.isLarge(timed) && orderedS < Flight.NEVER;
+    boolean asOrdered = RightOfWay.isLarge(timed) && orderedS < LeaderAttempt.NEVER;
     if (arrived && !asOrdered) {
       // Only the last call is left, and an abort now would also wait for a commit and a resume.
       orderedS = Math.max(orderedS, StopGate.withSlackS(limitS(unit), 0, true));
@@ -247,7 +252,7 @@ public final class Switchovers {
       return dueAtS;
     }
     callOff(unit, whole);
-    return Flight.NEVER;
+    return LeaderAttempt.NEVER;
   }
 
   /**
@@ -256,19 +261,19 @@ public final class Switchovers {
    * a report that came late cannot lengthen the final copy. In a group, a member that is ready
    * relies on the leader to give up in time on the others.
    */
-  private static double pausedSinceS(Flight flight) {
+  private static double pausedSinceS(LeaderAttempt flight) {
     double sinceS = flight.switchover.sinceS();
     double stoppedAtS = flight.switchover.stoppedAtS();
-    return stoppedAtS < Flight.NEVER
+    return stoppedAtS < LeaderAttempt.NEVER
         ? Math.max(sinceS, stoppedAtS - flight.distances().sourceS())
         : sinceS;
   }
 
-  private static List<Flight> running(List<Flight> unit) {
+  private static List<LeaderAttempt> running(List<LeaderAttempt> unit) {
     return unit.stream().filter(flight -> !flight.attempt.getShutOff()).toList();
   }
 
-  private static List<Flight> shutOff(List<Flight> unit) {
+  private static List<LeaderAttempt> shutOff(List<LeaderAttempt> unit) {
     return unit.stream().filter(flight -> flight.attempt.getShutOff()).toList();
   }
 
@@ -276,17 +281,17 @@ public final class Switchovers {
    * Barring a shut-off VM can take longer than a running guest may pause. So a unit's shut-off
    * members are barred first, once the others are fit to stop, and those stop when all are ready.
    */
-  private double orderUnit(List<Flight> unit, boolean whole, double nowS) {
+  private double orderUnit(List<LeaderAttempt> unit, boolean whole, double nowS) {
     if (!whole) {
-      return Flight.NEVER;
+      return LeaderAttempt.NEVER;
     }
-    List<Flight> running = running(unit);
-    List<Flight> toBar =
+    List<LeaderAttempt> running = running(unit);
+    List<LeaderAttempt> toBar =
         shutOff(unit).stream().filter(flight -> flight.stage() != Stage.READY).toList();
     if (!isFitToStop(toBar, nowS) || !isFitToStop(running, nowS)) {
-      return Flight.NEVER;
+      return LeaderAttempt.NEVER;
     } else if (toBar.isEmpty()) {
-      return running.isEmpty() ? Flight.NEVER : stop(running, nowS);
+      return running.isEmpty() ? LeaderAttempt.NEVER : stop(running, nowS);
     } else if (!isWindowOpen(unit, nowS) || !canaries.allow(unit)) {
       defer(toBar, false, nowS);
       defer(running, false, nowS);
@@ -298,11 +303,11 @@ public final class Switchovers {
     return nowS + allowedS;
   }
 
-  private static double travelS(List<Flight> unit) {
+  private static double travelS(List<LeaderAttempt> unit) {
     return unit.stream().mapToDouble(flight -> flight.distances().travelS()).max().orElseThrow();
   }
 
-  private boolean isFitToStop(List<Flight> unit, double nowS) {
+  private boolean isFitToStop(List<LeaderAttempt> unit, double nowS) {
     if (unit.isEmpty()) {
       return true;
     }
@@ -312,7 +317,7 @@ public final class Switchovers {
   }
 
   /** Stops running guests that are fit for it, if it is their turn. */
-  private double stop(List<Flight> unit, double nowS) {
+  private double stop(List<LeaderAttempt> unit, double nowS) {
     double limitS = limitS(unit);
     double travelS = travelS(unit);
     double giveUpS = giveUpS(unit, nowS);
@@ -344,9 +349,9 @@ public final class Switchovers {
     return nowS + allowedS;
   }
 
-  private void order(List<Flight> unit, double allowedS, double nowS) {
+  private void order(List<LeaderAttempt> unit, double allowedS, double nowS) {
     double limitS = limitS(unit);
-    for (Flight flight : unit) {
+    for (LeaderAttempt flight : unit) {
       flight.switchover.order(finalCopyS(flight), allowedS, nowS);
       // A large group has no time to spare.
       flight.lastCall.order(!RightOfWay.isLarge(unit) && LastCall.suits(flight, limitS));
@@ -358,25 +363,27 @@ public final class Switchovers {
    * On a long path the last report is old, and its guest may gain less meanwhile than it has so
    * far. So the final copy gets less than all the time left, though never less than plans count on.
    */
-  private static double withMarginS(List<Flight> unit, double leftS) {
+  private static double withMarginS(List<LeaderAttempt> unit, double leftS) {
     double pathS = unit.getFirst().distances().pathS();
     return Math.clamp(PauseBudget.copyS(limitS(unit), pathS), leftS - pathS / 2, leftS);
   }
 
   /** With disks, a round ends before the guest stops, and another follows its memory. */
-  private boolean needsLonger(List<Flight> unit) {
+  private boolean needsLonger(List<LeaderAttempt> unit) {
     return unit.stream()
         .anyMatch(flight ->
             flight.attempt.hasDisks()
-                || !ledger.fleet().get(flight.vm.name()).journey().getLastFailure().isEmpty());
+                || !Journeys.of(ledger.fleet().get(flight.vm.name()), flight.attempt)
+                    .getLastFailure()
+                    .isEmpty());
   }
 
-  private double finalCopyS(Flight flight) {
+  private double finalCopyS(LeaderAttempt flight) {
     return PauseBudget.finalCopyS(
         (flight.remainingBytes() - flight.leadBytes()) / memoryBytesPerS(flight));
   }
 
-  private double memoryBytesPerS(Flight flight) {
+  private double memoryBytesPerS(LeaderAttempt flight) {
     if (encoding == null || encodedRevision != ledger.revision()) {
       encodedRevision = ledger.revision();
       Site site = ledger.fleet().site();
@@ -386,9 +393,9 @@ public final class Switchovers {
         encoding.memory(new WireRate(flight.likelyBytesPerS())).bytesPerS());
   }
 
-  private void defer(List<Flight> unit, boolean logIsSlow, double nowS) {
+  private void defer(List<LeaderAttempt> unit, boolean logIsSlow, double nowS) {
     double waitedS = 0;
-    for (Flight flight : unit) {
+    for (LeaderAttempt flight : unit) {
       waitedS = Math.max(waitedS, flight.switchover.defer(logIsSlow, nowS));
     }
     if (waitedS > SLOW_LOG_S) {
@@ -399,8 +406,8 @@ public final class Switchovers {
     }
   }
 
-  private boolean isFitToStop(List<Flight> unit, double copyS, double nowS) {
-    for (Flight flight : unit) {
+  private boolean isFitToStop(List<LeaderAttempt> unit, double copyS, double nowS) {
+    for (LeaderAttempt flight : unit) {
       double ageS = nowS - flight.measuredAtS();
       double bytesPerS = memoryBytesPerS(flight);
       double leftBytes =
@@ -423,7 +430,7 @@ public final class Switchovers {
   }
 
   /** The rate of the lanes that are still opening, or waiting for their allowance. */
-  private static double openingBytesPerS(Flight flight) {
+  private static double openingBytesPerS(LeaderAttempt flight) {
     return flight.lease.lanes.stream()
         .filter(lane ->
             lane.carriedBytes == 0 || 2 * lane.grantedAllowanceBytes < lane.wantedAllowanceBytes)
@@ -432,8 +439,8 @@ public final class Switchovers {
   }
 
   /** Members that never stopped copy on. One that stops late is called off in its turn. */
-  private void callOff(List<Flight> unit, boolean whole) {
-    for (Flight flight : unit) {
+  private void callOff(List<LeaderAttempt> unit, boolean whole) {
+    for (LeaderAttempt flight : unit) {
       flight.switchover.callOff();
     }
     leases.changed();
@@ -444,7 +451,7 @@ public final class Switchovers {
             : "another member of its group failed in the switchover");
   }
 
-  private void commit(List<Flight> unit, double nowS) {
+  private void commit(List<LeaderAttempt> unit, double nowS) {
     unit.forEach(flight -> flight.switchover.committing(nowS));
     Commit.Builder commit = Commit.newBuilder();
     unit.forEach(flight -> commit.addAttempts(flight.cost()));
@@ -460,8 +467,8 @@ public final class Switchovers {
     gate.decided();
   }
 
-  void abort(List<Flight> flights, String reason) {
-    List<Flight> open =
+  void abort(List<LeaderAttempt> flights, String reason) {
+    List<LeaderAttempt> open =
         flights.stream()
             .filter(flight -> !flight.switchover.isDeciding() && !mayRunElsewhere(flight))
             .toList();
@@ -472,12 +479,12 @@ public final class Switchovers {
     }
   }
 
-  private boolean mayRunElsewhere(Flight flight) {
+  private boolean mayRunElsewhere(LeaderAttempt flight) {
     return losses.awaitsWordOn(flight.attempt)
         && (!flight.reports.sourceHeard() || flight.reports.sourceStep() == Step.READY);
   }
 
-  private void decide(List<Flight> flights, Entry.Builder record) {
+  private void decide(List<LeaderAttempt> flights, Entry.Builder record) {
     flights.forEach(flight -> flight.switchover.submitted());
     outbox.submit(record, (_, _) -> flights.forEach(flight -> flight.switchover.applied()));
   }
@@ -486,7 +493,7 @@ public final class Switchovers {
    * A clock can jump, so one of the unit's hosts must agree with this leader's. Where they differ
    * among themselves, other hosts are asked.
    */
-  private boolean isWindowOpen(List<Flight> unit, double nowS) {
+  private boolean isWindowOpen(List<LeaderAttempt> unit, double nowS) {
     SwitchWindow window =
         Admissions.window(ledger, unit.getFirst().vm, unit.getFirst().staged())
             .forCommitting(

@@ -10,14 +10,14 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.agents.AgentRegistry;
-import waves.control.leader.log.Outbox;
-import waves.control.ledger.Definitions;
+import waves.control.leader.log.SubmittedEntries;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.FurtherHalls;
 import waves.control.ledger.Inbound;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.PowerOff;
 import waves.control.ledger.SafeRacks;
+import waves.control.ledger.ShutOffDefinitions;
 import waves.control.ledger.inventory.HallRack;
 import waves.control.proto.Entry;
 import waves.control.proto.EventRecord.Kind;
@@ -53,7 +53,7 @@ public final class Announcer {
   private record Request(long number, double atS, boolean withUsers) {}
 
   private final Ledger ledger;
-  private final Outbox outbox;
+  private final SubmittedEntries outbox;
   private final AgentRegistry registry;
   private final RackCheck check;
   private final TroubleWatch troubles;
@@ -73,7 +73,11 @@ public final class Announcer {
   private boolean submitted;
 
   public Announcer(
-      Ledger ledger, Outbox outbox, AgentRegistry registry, RackCheck check, double nowS) {
+      Ledger ledger,
+      SubmittedEntries outbox,
+      AgentRegistry registry,
+      RackCheck check,
+      double nowS) {
     this.check = check;
     this.ledger = ledger;
     this.outbox = outbox;
@@ -113,8 +117,8 @@ public final class Announcer {
       probeAtS = nowS + PROBE_EVERY_S;
       check.probe();
     }
-    Witnesses witnesses = check.witnesses(RackCheck.ANY_LISTING);
-    Map<Long, Witnesses> rounds = new HashMap<>();
+    EvidenceRound witnesses = check.witnesses(RackCheck.ANY_LISTING);
+    Map<Long, EvidenceRound> rounds = new HashMap<>();
     SafeRacks racks = witnesses.racks;
     Map<String, Evidence> evidence = witnesses.ofHosts();
     if (judgedRevision != ledger.revision()
@@ -164,7 +168,7 @@ public final class Announcer {
       if (ledger.agent(name).getOff()) {
         off.add(name);
       }
-      new Definitions(ledger)
+      new ShutOffDefinitions(ledger)
           .staying(name, registry.currentListing(name))
           .forEach(vm -> shutOff.add(vm + " on " + name));
     }
@@ -180,10 +184,10 @@ public final class Announcer {
   }
 
   /** Whether its hosts have just listed their guests. If not, they are asked to. */
-  private boolean isBorneOut(HallRack rack, Map<Long, Witnesses> rounds, double nowS) {
+  private boolean isBorneOut(HallRack rack, Map<Long, EvidenceRound> rounds, double nowS) {
     Request request = requests.get(rack);
     if (request != null && nowS <= request.atS() + EVERY_S + check.patienceS(request.withUsers())) {
-      Witnesses fresh = rounds.computeIfAbsent(request.number(), check::witnesses);
+      EvidenceRound fresh = rounds.computeIfAbsent(request.number(), check::witnesses);
       return fresh.racks.objection(rack, fresh::forRack) == null;
     }
     if (latest == null || latest.atS() < nowS) {

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
-import waves.control.leader.log.Outbox;
+import waves.control.leader.log.SubmittedEntries;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.PowerOff;
 import waves.control.proto.Command;
@@ -27,11 +27,11 @@ public final class EmptiedHosts {
   private static final double EVERY_S = 1;
 
   private final Ledger ledger;
-  private final Outbox outbox;
+  private final SubmittedEntries outbox;
   private final RackCheck check;
   private double dueAtS;
 
-  public EmptiedHosts(Ledger ledger, Outbox outbox, RackCheck check, double nowS) {
+  public EmptiedHosts(Ledger ledger, SubmittedEntries outbox, RackCheck check, double nowS) {
     this.ledger = ledger;
     this.outbox = outbox;
     this.check = check;
@@ -76,7 +76,7 @@ public final class EmptiedHosts {
 
   private Findings.Builder news(List<Request> drains, long round) {
     Findings.Builder news = Findings.newBuilder();
-    Witnesses witnesses = null;
+    EvidenceRound witnesses = null;
     for (Request drain : drains) {
       Set<String> known = Set.copyOf(drain.getOutCount() == 0 ? List.of() : drain.getEmptiedList());
       List<String> hosts = new ArrayList<>();
@@ -119,7 +119,7 @@ public final class EmptiedHosts {
       if (change.getName().isEmpty()
           ? drain.getOutList().contains(named)
           : change.getName().equals(drain.getName())) {
-        Witnesses witnesses = check.witnesses(round);
+        EvidenceRound witnesses = check.witnesses(round);
         Set<String> emptied = Set.copyOf(drain.getEmptiedList());
         for (String host : Iterables.concat(drain.getOutList(), drain.getWaitingList())) {
           if ((change.getEnd() || host.equals(named))
@@ -150,7 +150,7 @@ public final class EmptiedHosts {
 
   /** A host that was found empty need not answer now, but must not be seen to be in use again. */
   private @Nullable String objection(
-      Witnesses witnesses, Request drain, String name, boolean emptied) {
+      EvidenceRound witnesses, Request drain, String name, boolean emptied) {
     PowerOff.Verdict verdict = witnesses.forDrain(name, drain);
     if (emptied) {
       return verdict.state() == PowerOff.State.OCCUPIED ? verdict.reason() : null;

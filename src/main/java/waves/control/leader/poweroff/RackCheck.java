@@ -21,9 +21,9 @@ import waves.control.SchedulerEffects;
 import waves.control.leader.agents.AgentRegistry;
 import waves.control.leader.leases.Session;
 import waves.control.leader.storage.Finding;
-import waves.control.ledger.Census;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.ListingCheck;
 import waves.control.ledger.inventory.HallRack;
 import waves.control.proto.AgentState;
 import waves.control.proto.Listing;
@@ -174,8 +174,8 @@ public final class RackCheck {
   }
 
   /** All that is known now, if only that round's listings count. There must be an inventory. */
-  public Witnesses witnesses(long number) {
-    return new Witnesses(ledger, registry, this, cloud, number);
+  public EvidenceRound witnesses(long number) {
+    return new EvidenceRound(ledger, registry, this, cloud, number);
   }
 
   /**
@@ -299,7 +299,9 @@ public final class RackCheck {
     String unheard = null;
     for (String host : outsiders) {
       Listing listing = registry.currentListing(host);
-      if (listing == null ? ledger.agent(host).getOccupiedOutsider() : Census.holdsGuest(listing)) {
+      if (listing == null
+          ? ledger.agent(host).getOccupiedOutsider()
+          : ListingCheck.holdsGuest(listing)) {
         occupiedOutsiders.add(host);
       } else if (listing != null && proof(host, number).isClear()) {
         occupiedOutsiders.remove(host);

@@ -13,7 +13,8 @@ import waves.planner.cost.Impediments;
 import waves.site.HallPair;
 
 /** Adds what only the leader knows to the ledger's work, for the night's plan and the seeds'. */
-public record MeasuredBacklogs(Ledger ledger, AgentRegistry registry, Leases leases, Seeds seeds) {
+public record MeasuredBacklogs(
+    Ledger ledger, AgentRegistry registry, Leases leases, LeaderSeeds seeds) {
   /** Copies what it needs now, and leaves the rest to any thread. */
   public Supplier<Backlog> of(Supplier<Backlog> work, long epochMs) {
     Impediments known = registry.impediments.current();

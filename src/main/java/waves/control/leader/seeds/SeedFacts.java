@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import waves.control.leader.grants.IndexFacts;
 import waves.control.ledger.DiskRules;
 import waves.control.ledger.Ledger;
-import waves.control.ledger.rows.Transfers;
+import waves.control.ledger.rows.DiskCopies;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.HostSetAside;
 import waves.control.proto.Transfer;
@@ -58,7 +58,7 @@ public record SeedFacts(
       Map<String, Obstacle> homeless,
       IndexFacts indexes,
       double leftS) {
-    Transfers all = ledger.transfers();
+    DiskCopies all = ledger.transfers();
     return new SeedFacts(
         ledger.diskRules(),
         all.preparingSinceEpochMs(),

@@ -1,7 +1,7 @@
 package waves.control.leader.seeds;
 
 import waves.control.leader.agents.AgentRegistry;
-import waves.control.leader.leases.Flight;
+import waves.control.leader.leases.LeaderAttempt;
 import waves.control.leader.leases.Receipts;
 import waves.control.leader.leases.Session;
 import waves.control.ledger.Fleet;
@@ -18,7 +18,7 @@ import waves.planner.api.Pace;
 
 /**
  * One turn of a transfer on the links, between one incarnation of each of its agents. The book of
- * leases knows it as a {@link Flight} that is never stopped or decided.
+ * leases knows it as a {@link LeaderAttempt} that is never stopped or decided.
  */
 final class SeedLease {
   /** Its rate follows what it carries, which is measured over this long. */
@@ -27,7 +27,7 @@ final class SeedLease {
   /** The least share of its size that compression is believed to leave. */
   private static final double LEAST_PACKED = 0.02;
 
-  final Flight flight;
+  final LeaderAttempt flight;
   final double openedAtS;
 
   /** When it was last among the transfers that should have a lease. */
@@ -43,7 +43,7 @@ final class SeedLease {
   private double spanStartS;
   private double packed;
 
-  SeedLease(Seed seed, Ledger ledger, AgentRegistry registry, double nowS) {
+  SeedLease(LeaderSeed seed, Ledger ledger, AgentRegistry registry, double nowS) {
     Transfer transfer = seed.transfer;
     Fleet fleet = ledger.fleet();
     Session sender = registry.session(transfer.getSource());
@@ -58,7 +58,7 @@ final class SeedLease {
             .setDestinationIncarnation(receiver.incarnation)
             .build();
     flight =
-        new Flight(
+        new LeaderAttempt(
             terms,
             fleet.get(transfer.getVm()).vm(),
             fleet.host(sender.host),
@@ -140,14 +140,14 @@ final class SeedLease {
   /**
    * The most that it is worth leasing, by what it has carried, or to try again if it is failing.
    */
-  double mostBytesPerS(Seed seed) {
+  double mostBytesPerS(LeaderSeed seed) {
     return seed.hasFailed()
         ? SeedCeiling.LEAST_SHARE * flight.lease.streamLimitBytesPerS()
         : ceiling.bytesPerS();
   }
 
   /** Whether it has sent all that the copies lacked when it began. */
-  boolean isThrough(Seed seed) {
+  boolean isThrough(LeaderSeed seed) {
     return seed.stage() == TransferReport.Stage.SEEDED
         && !seed.hasFailed()
         && flight.reports.sourceHeard()

@@ -17,9 +17,9 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.agents.AgentRegistry;
-import waves.control.leader.leases.Flight;
+import waves.control.leader.leases.LeaderAttempt;
 import waves.control.leader.leases.Session;
-import waves.control.leader.log.Outbox;
+import waves.control.leader.log.SubmittedEntries;
 import waves.control.leader.moves.Supervisor;
 import waves.control.ledger.DiskRules;
 import waves.control.ledger.Ledger;
@@ -74,9 +74,9 @@ public final class SeedPlacer {
   private static final double LONGEST_WAIT_S = 30;
 
   private final Ledger ledger;
-  private final Outbox outbox;
+  private final SubmittedEntries outbox;
   private final AgentRegistry registry;
-  private final Seeds seeds;
+  private final LeaderSeeds seeds;
   private final MeasuredBacklogs backlogs;
   private final SequencedSet<String> toCheck = new LinkedHashSet<>();
 
@@ -93,7 +93,7 @@ public final class SeedPlacer {
   private final SetMultimap<String, String> failingOn = HashMultimap.create();
 
   /** See {@link SeedReview#misplaced}. */
-  private final Map<Seed, Double> misplacedS = new HashMap<>();
+  private final Map<LeaderSeed, Double> misplacedS = new HashMap<>();
 
   /** How often a VM's seed has been given up for another place, and until when the next stays. */
   private record Reseeding(int times, double keptUntilS) {}
@@ -112,9 +112,9 @@ public final class SeedPlacer {
 
   SeedPlacer(
       Ledger ledger,
-      Outbox outbox,
+      SubmittedEntries outbox,
       AgentRegistry registry,
-      Seeds seeds,
+      LeaderSeeds seeds,
       MeasuredBacklogs backlogs) {
     this.backlogs = backlogs;
     this.ledger = ledger;
@@ -181,7 +181,7 @@ public final class SeedPlacer {
 
   private void check(String name, long epochMs, double nowS) {
     VmState vm = ledger.fleet().find(name);
-    Seed seed = seeds.of(name);
+    LeaderSeed seed = seeds.of(name);
     if (seed != null && whyUseless(seed.transfer, vm) instanceof String reason) {
       end(seed, reason);
     }
@@ -204,7 +204,7 @@ public final class SeedPlacer {
   }
 
   /** A seed fixes its group's hall, so it gives way where a mate finds no host in that one. */
-  private boolean tiesGroupToFullHall(Seed seed, VmState vm) {
+  private boolean tiesGroupToFullHall(LeaderSeed seed, VmState vm) {
     if (vm.group().isEmpty() || !(vm.goal() instanceof Goal goal) || goal.halls().size() == 1) {
       return false;
     }
@@ -214,13 +214,13 @@ public final class SeedPlacer {
             && !next.hall().equals(present.hall()));
   }
 
-  private void end(Seed seed, String reason) {
+  private void end(LeaderSeed seed, String reason) {
     if (!seed.transfer.getMayHaveRun()) {
       record.addEndsBuilder().setTransfer(seed.transfer.getId()).setReason(reason);
     }
   }
 
-  private void giveUp(Seed seed, String reason, double nowS) {
+  private void giveUp(LeaderSeed seed, String reason, double nowS) {
     if (!seed.transfer.getEnded() && !seed.transfer.getMayHaveRun()) {
       reseedings.merge(
           seed.transfer.getVm(),
@@ -297,7 +297,7 @@ public final class SeedPlacer {
    * Whether the destination has been unable to take the guest for so long that another is worth a
    * new seed. The more has been copied, the longer that is.
    */
-  private boolean isOutOfPatience(Seed seed, VmState vm, long epochMs, double nowS) {
+  private boolean isOutOfPatience(LeaderSeed seed, VmState vm, long epochMs, double nowS) {
     String host = seed.transfer.getDestination();
     boolean allowed = SeedRoom.mayFollow(ledger, vm, seed.transfer);
     boolean due = vm.goal() != null && !ledger.holds(vm, epochMs);
@@ -308,7 +308,7 @@ public final class SeedPlacer {
       barredUntilS.put(vm.name(), host, nowS + TRIES_BEFORE_RETURN * patienceS);
     } else if (usable && !misplacedS.containsKey(seed)) {
       barredUntilS.remove(vm.name(), host);
-      seed.misplacedSinceS = Flight.NEVER;
+      seed.misplacedSinceS = LeaderAttempt.NEVER;
       return false;
     }
     seed.misplacedSinceS = Math.min(seed.misplacedSinceS, nowS);
@@ -323,7 +323,7 @@ public final class SeedPlacer {
     return (due && !allowed) || nowS - seed.misplacedSinceS > patienceS + copiedS;
   }
 
-  private boolean isOpen(Seed seed) {
+  private boolean isOpen(LeaderSeed seed) {
     String host = seed.transfer.getDestination();
     return registry.reachable(host) && registry.mayTake(seed.transfer.getVm(), host);
   }
@@ -332,7 +332,7 @@ public final class SeedPlacer {
    * Whether the copy fails where another host might do better. That one would write to the same
    * shared stores, so a store that is full, or fails other hosts too, takes the blame itself.
    */
-  private boolean failsByItsHost(Seed seed) {
+  private boolean failsByItsHost(LeaderSeed seed) {
     return seed.failsAtDestination()
         && stores(seed)
             .anyMatch(store ->
@@ -343,7 +343,7 @@ public final class SeedPlacer {
                             folder -> folder.freeBytes() > 0 && failingOn.get(store).size() <= 1));
   }
 
-  private static Stream<String> stores(Seed seed) {
+  private static Stream<String> stores(LeaderSeed seed) {
     return seed.transfer.getDisksList().stream().map(DiskCopy::getStore);
   }
 
@@ -384,13 +384,13 @@ public final class SeedPlacer {
     review
         .misplaced()
         .forEach((vm, lostS) -> {
-          if (seeds.of(vm) instanceof Seed seed && !isKept(vm, nowS)) {
+          if (seeds.of(vm) instanceof LeaderSeed seed && !isKept(vm, nowS)) {
             misplacedS.put(seed, lostS);
             toCheck.add(vm);
           }
         });
     for (String vm : review.yielding()) {
-      if (seeds.of(vm) instanceof Seed seed
+      if (seeds.of(vm) instanceof LeaderSeed seed
           && ledger.attempts().ofVm(vm).isEmpty()
           && !isKept(vm, nowS)) {
         giveUp(seed, "its VM cannot move, and another needs its room", nowS);
@@ -404,7 +404,7 @@ public final class SeedPlacer {
     while (entries.hasNext() && record.getOpensCount() < MOST_OPENS_A_RECORD) {
       Map.Entry<String, String> entry = entries.next();
       String vm = entry.getKey();
-      if (seeds.of(vm) instanceof Seed seed) {
+      if (seeds.of(vm) instanceof LeaderSeed seed) {
         if (seed.transfer.getDestination().equals(entry.getValue())
             || seed.transfer.getMayHaveRun()) {
           entries.remove();
@@ -431,13 +431,13 @@ public final class SeedPlacer {
   private @Nullable Obstacle obstacle(VmState vm, DiskMove move, double nowS) {
     if (move.obstacle() != null) {
       return move.obstacle();
-    } else if (seeds.of(vm.name()) instanceof Seed seed
+    } else if (seeds.of(vm.name()) instanceof LeaderSeed seed
         && seed.failure(nowS) instanceof Obstacle failure) {
       return failure;
     }
     // With no better place, a guest may still be tried where its seed is.
     return !unplaced.contains(vm.name())
-            || (seeds.of(vm.name()) instanceof Seed seed
+            || (seeds.of(vm.name()) instanceof LeaderSeed seed
                 && SeedRoom.mayFollow(ledger, vm, seed.transfer)
                 && isOpen(seed))
         ? null
@@ -451,7 +451,7 @@ public final class SeedPlacer {
     } else if (obstacle(vm, move, nowS) instanceof Obstacle obstacle) {
       return new SeedWait(obstacle, true, 1, move.leftBytes(), Session.LONG_AGO);
     }
-    Seed seed = seeds.of(vm.name());
+    LeaderSeed seed = seeds.of(vm.name());
     if (seed != null && seed.isReady(vm.vm().memoryBytes(), nowS)) {
       toCheck.add(vm.name());
       return null;

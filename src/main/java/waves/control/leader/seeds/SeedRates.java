@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import waves.control.leader.grants.ReadLeases;
 import waves.control.leader.leases.Accounts;
-import waves.control.leader.leases.Flight;
+import waves.control.leader.leases.LeaderAttempt;
 import waves.control.leader.leases.PathAccount;
 import waves.control.ledger.DiskRules;
 import waves.control.ledger.Fleet;
@@ -47,12 +47,12 @@ final class SeedRates {
   private final ReadLeases reads;
   private final Map<Object, Double> used = new HashMap<>();
 
-  SeedRates(Ledger ledger, Accounts accounts, ReadLeases reads, Collection<Flight> moves) {
+  SeedRates(Ledger ledger, Accounts accounts, ReadLeases reads, Collection<LeaderAttempt> moves) {
     this.reads = reads;
     fleet = ledger.fleet();
     rules = ledger.diskRules();
     this.accounts = accounts;
-    for (Flight move : moves) {
+    for (LeaderAttempt move : moves) {
       double bytesPerS =
           move.isSwitching() ? move.leasedBytesPerS() : move.able() ? move.pace.bytesPerS() : 0;
       if (bytesPerS > 0) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 import waves.control.Timing;
 import waves.control.leader.agents.AgentRegistry;
 import waves.control.leader.grants.ReadLeases;
-import waves.control.leader.leases.Flight;
+import waves.control.leader.leases.LeaderAttempt;
 import waves.control.leader.leases.Leases;
 import waves.control.leader.leases.Session;
 import waves.control.ledger.Attempts;
@@ -54,6 +54,9 @@ public final class SeedScheduler {
   /** One that keeps failing is tried for this long, and then rests for as long. */
   private static final double RETRY_S = 10;
 
+  /** Seeds are stuck if none has come nearer to its end for this long. */
+  private static final double STUCK_S = 10;
+
   /** Why a transfer wants a lease, the most pressing first. */
   private enum Need {
     DUE,
@@ -86,14 +89,14 @@ public final class SeedScheduler {
   }
 
   private final Ledger ledger;
-  private final Seeds seeds;
+  private final LeaderSeeds seeds;
   private final Leases leases;
   private final ReadLeases reads;
   private final AgentRegistry registry;
-  private final Map<Seed, Turn> turns = new HashMap<>();
-  private final SortedMap<Turn, Seed> queue = new TreeMap<>(Turn.ORDER);
+  private final Map<LeaderSeed, Turn> turns = new HashMap<>();
+  private final SortedMap<Turn, LeaderSeed> queue = new TreeMap<>(Turn.ORDER);
   private final Multiset<HallPair> ways = HashMultiset.create();
-  private final Map<Seed, SeedLease> leased = new LinkedHashMap<>();
+  private final Map<LeaderSeed, SeedLease> leased = new LinkedHashMap<>();
   private double chooseAtS = Session.LONG_AGO;
   private long revision = -1;
   private boolean wasHeld;
@@ -102,7 +105,7 @@ public final class SeedScheduler {
   private double forecastAtS = Session.LONG_AGO;
 
   SeedScheduler(
-      Ledger ledger, Seeds seeds, Leases leases, ReadLeases reads, AgentRegistry registry) {
+      Ledger ledger, LeaderSeeds seeds, Leases leases, ReadLeases reads, AgentRegistry registry) {
     this.reads = reads;
     this.ledger = ledger;
     this.seeds = seeds;
@@ -133,6 +136,14 @@ public final class SeedScheduler {
             turns.get(seed) instanceof Turn turn && turn.need == Need.DUE && !seed.hasFailed());
   }
 
+  /** Whether some VM that is due waits for its seed, and no seed is getting anywhere. */
+  public boolean isStuck(double nowS) {
+    return leased.keySet().stream().allMatch(seed -> nowS - seed.shrankAtS() > STUCK_S)
+        && queue.entrySet().stream()
+            .takeWhile(entry -> entry.getKey().need == Need.DUE)
+            .anyMatch(entry -> entry.getValue().failure(nowS) == null);
+  }
+
   /** Whether the disks that are due, at this priority or above, could use all the links' room. */
   public boolean fillsLinks(HallPair halls, int priority) {
     return !queue.isEmpty()
@@ -154,7 +165,7 @@ public final class SeedScheduler {
 
   /** The copies that go ahead of moves, in turn, with the rates that they could use. */
   public List<ClusterView.PressingSeed> pressing() {
-    SortedMap<Turn, Seed> pressing = new TreeMap<>(Turn.ORDER);
+    SortedMap<Turn, LeaderSeed> pressing = new TreeMap<>(Turn.ORDER);
     leased.forEach((seed, lease) -> {
       if (turns.get(seed) instanceof Turn turn
           && turn.presses()
@@ -217,7 +228,7 @@ public final class SeedScheduler {
   }
 
   /** Sets the transfers' paces, once the moves have theirs. */
-  public void steer(Collection<Flight> moves, long epochMs, double nowS) {
+  public void steer(Collection<LeaderAttempt> moves, long epochMs, double nowS) {
     if (seeds.all().isEmpty() && leased.isEmpty()) {
       return;
     }
@@ -251,7 +262,7 @@ public final class SeedScheduler {
     leased.values().forEach(lease -> lease.flight.pace = Pace.PARKED);
   }
 
-  private void enqueue(Seed seed, long epochMs, double nowS) {
+  private void enqueue(LeaderSeed seed, long epochMs, double nowS) {
     if (seed.lease instanceof SeedLease lease && !lease.isClosing() && lease.isThrough(seed)) {
       seed.freshened(nowS);
       close(lease);
@@ -272,7 +283,7 @@ public final class SeedScheduler {
     }
   }
 
-  private @Nullable Turn turn(Seed seed, long epochMs, double nowS) {
+  private @Nullable Turn turn(LeaderSeed seed, long epochMs, double nowS) {
     Transfer transfer = seed.transfer;
     if (transfer.getEnded()
         || !seed.isHeard()
@@ -322,7 +333,7 @@ public final class SeedScheduler {
   }
 
   /** Returns whether the lease is over. */
-  private boolean review(Seed seed, SeedLease lease, double nowS) {
+  private boolean review(LeaderSeed seed, SeedLease lease, double nowS) {
     lease.flight.checkHosts(nowS);
     boolean failing = nowS - lease.openedAtS > RETRY_S && seed.failure(nowS) != null;
     if (failing && !lease.isClosing()) {
@@ -348,14 +359,14 @@ public final class SeedScheduler {
   }
 
   /** Gives a lease to each transfer whose turn has come. */
-  private void choose(Collection<Flight> moves, double nowS) {
+  private void choose(Collection<LeaderAttempt> moves, double nowS) {
     var rates = new SeedRates(ledger, leases.accounts(), reads, moves);
     var ahead = new SeedRates(ledger, leases.accounts(), reads, List.of());
     Multiset<HallPair> standingBy = HashMultiset.create();
     int fullWays = 0;
-    for (Map.Entry<Turn, Seed> entry : queue.entrySet()) {
+    for (Map.Entry<Turn, LeaderSeed> entry : queue.entrySet()) {
       HallPair halls = entry.getKey().halls;
-      Seed seed = entry.getValue();
+      LeaderSeed seed = entry.getValue();
       Transfer transfer = seed.transfer;
       // A move sends what its seed lacks anyway, so a night has no use for freshening.
       if (fullWays == ways.elementSet().size()
@@ -384,13 +395,13 @@ public final class SeedScheduler {
   }
 
   /** Room is not kept for a lease that cannot use it. */
-  private static boolean isSilent(Seed seed, double nowS) {
+  private static boolean isSilent(LeaderSeed seed, double nowS) {
     return seed.lease instanceof SeedLease lease
         && nowS - lease.openedAtS > Timing.LEASE_S
         && lease.flight.stalled();
   }
 
-  private SeedLease open(Seed seed, double nowS) {
+  private SeedLease open(LeaderSeed seed, double nowS) {
     var lease = new SeedLease(seed, ledger, registry, nowS);
     seed.lease = lease;
     leased.put(seed, lease);
@@ -398,7 +409,7 @@ public final class SeedScheduler {
     return lease;
   }
 
-  private double take(Seed seed, SeedRates rates) {
+  private double take(LeaderSeed seed, SeedRates rates) {
     Transfer transfer = seed.transfer;
     Host from = ledger.fleet().host(transfer.getSource());
     Host to = ledger.fleet().host(transfer.getDestination());
@@ -407,10 +418,10 @@ public final class SeedScheduler {
         : rates.take(transfer, from, to, seed.packed(), Double.POSITIVE_INFINITY);
   }
 
-  private void share(Collection<Flight> moves) {
+  private void share(Collection<LeaderAttempt> moves) {
     var rates = new SeedRates(ledger, leases.accounts(), reads, moves);
     reads.seeding(rates::usedBytesPerS);
-    SortedMap<Turn, Seed> inTurn = new TreeMap<>(Turn.ORDER);
+    SortedMap<Turn, LeaderSeed> inTurn = new TreeMap<>(Turn.ORDER);
     leased.forEach((seed, lease) -> {
       if (!lease.isClosing()) {
         inTurn.put(requireNonNull(turns.get(seed)), seed);
@@ -419,7 +430,7 @@ public final class SeedScheduler {
     Multiset<HallPair> pressing = HashMultiset.create();
     inTurn.keySet().stream().filter(Turn::presses).forEach(turn -> pressing.add(turn.halls));
     inTurn.forEach((turn, seed) -> {
-      Flight flight = requireNonNull(seed.lease).flight;
+      LeaderAttempt flight = requireNonNull(seed.lease).flight;
       double bytesPerS = flight.able() ? take(seed, rates) : 0;
       boolean raw =
           turn.halls.isLocal()
@@ -428,7 +439,7 @@ public final class SeedScheduler {
                   && isQuickerRaw(seed, flight, pressing.count(turn.halls)));
       flight.pace = new Pace(bytesPerS, 0, 0).compressed(!raw);
     });
-    for (Seed seed : inTurn.values()) {
+    for (LeaderSeed seed : inTurn.values()) {
       SeedLease lease = requireNonNull(seed.lease);
       lease.flight.diskBytesPerS =
           rates.readBytesPerS(seed.transfer, lease.packed(), lease.flight.pace.bytesPerS());
@@ -436,7 +447,7 @@ public final class SeedScheduler {
   }
 
   /** Whether its source's cores compress less than its share of the links would carry as it is. */
-  private boolean isQuickerRaw(Seed seed, Flight flight, int sharing) {
+  private boolean isQuickerRaw(LeaderSeed seed, LeaderAttempt flight, int sharing) {
     double rawBytesPerS =
         new SeedRates(ledger, leases.accounts(), reads, List.of())
             .take(

@@ -7,7 +7,7 @@ import waves.control.leader.agents.AgentRegistry;
 import waves.control.leader.grants.Prover;
 import waves.control.leader.grants.ReadLeases;
 import waves.control.leader.leases.Leases;
-import waves.control.leader.log.Outbox;
+import waves.control.leader.log.SubmittedEntries;
 import waves.control.ledger.Ledger;
 
 /**
@@ -15,12 +15,12 @@ import waves.control.ledger.Ledger;
  * has disks indexed.
  */
 public record Seeder(
-    Seeds seeds,
+    LeaderSeeds seeds,
     MeasuredBacklogs backlogs,
     SeedPlacer placer,
     SeedScheduler scheduler,
     ReadLeases reads,
-    Indexer indexer) {
+    IndexScheduler indexer) {
   public SeedFacts facts(Ledger ledger, double nowS) {
     Map<Long, SeedFacts.Figures> figures = new HashMap<>();
     seeds.all().forEach(seed -> figures.put(seed.transfer.getId(), seed.figures(nowS)));
@@ -35,12 +35,12 @@ public record Seeder(
   public static Seeder of(
       long term,
       Ledger ledger,
-      Outbox outbox,
+      SubmittedEntries outbox,
       AgentRegistry registry,
       Leases leases,
       Prover prover,
       SchedulerEffects effects) {
-    var seeds = new Seeds(term, ledger, outbox, registry, leases, effects);
+    var seeds = new LeaderSeeds(term, ledger, outbox, registry, leases, effects);
     var reads = new ReadLeases(ledger);
     var backlogs = new MeasuredBacklogs(ledger, registry, leases, seeds);
     return new Seeder(
@@ -49,6 +49,6 @@ public record Seeder(
         new SeedPlacer(ledger, outbox, registry, seeds, backlogs),
         new SeedScheduler(ledger, seeds, leases, reads, registry),
         reads,
-        new Indexer(ledger, registry, reads, effects, leases, prover));
+        new IndexScheduler(ledger, registry, reads, effects, leases, prover));
   }
 }

@@ -26,6 +26,8 @@ import waves.control.ledger.rows.VmState;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestDisk;
 import waves.control.proto.Listing;
+import waves.control.proto.OpenFile;
+import waves.control.proto.OpenFile.Trace;
 import waves.control.proto.Transfer;
 import waves.site.Addresses;
 import waves.site.Endpoints;
@@ -163,19 +165,32 @@ public final class DiskDependents {
     return found;
   }
 
-  /** A guest with several servers may have a disk on one that is not its store's. */
   private boolean takesItsDisks(String name) {
     String hall = ledger.fleet().site().evacuation().from();
     Map<String, Store> stores = ledger.diskRules().stores();
     return ledger.fleet().find(name) instanceof VmState vm
         && vm.host().hall().equals(hall)
         && !vm.excluded()
-        && vm.diskServers().size() <= 1
+        && !vm.stranded()
+        && usesOnlyItsStore(vm)
         && StayingFiles.storesOf(ledger, vm).noneMatch(store -> store.hall().equals(hall))
         && stores.get(vm.vm().store()) instanceof Store from
         && from.hall().equals(hall)
         && stores.get(from.movesTo()) instanceof Store to
         && !to.hall().equals(hall);
+  }
+
+  /**
+   * A guest with several servers may have a disk on one that is not its store's, unless its agent
+   * has placed every file. A Ceph cluster alone counts as several servers.
+   */
+  private static boolean usesOnlyItsStore(VmState vm) {
+    List<OpenFile> files = vm.observed().getStorage().getFilesList();
+    return vm.diskServers().size() <= 1
+        || (!files.isEmpty()
+            && files.stream()
+                .allMatch(file ->
+                    file.getTrace() == Trace.LOCAL || file.getStore().equals(vm.vm().store())));
   }
 
   private List<String> servesAt(String host) {

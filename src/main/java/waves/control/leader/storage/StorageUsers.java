@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.ShutOffVms;
 import waves.control.ledger.StorageCensus;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmTable;
@@ -132,10 +133,13 @@ final class StorageUsers {
     return vm.present() && !vm.observed().hasStorage();
   }
 
-  /** One that has only just stopped, or was never seen, may be using its disks. */
+  /**
+   * A VM that has only just stopped, or was never seen, may be using its disks. A shut-off VM on a
+   * lost host will need them again.
+   */
   static Set<Use> uses(VmState vm) {
     List<OpenFile> files = vm.observed().getStorage().getFilesList();
-    if (!(vm.present() || vm.keepsPlace())
+    if (!(vm.present() || vm.keepsPlace() || vm.stranded())
         || (files.isEmpty() && vm.diskServers().isEmpty() && vm.vm().store().isEmpty())) {
       return Set.of();
     }
@@ -182,12 +186,19 @@ final class StorageUsers {
   Stream<String> of(Kind kind, String name) {
     var use = new Use(kind, name);
     return Stream.concat(
-            logged.get(use).stream(),
+            logged.get(use).stream().filter(vm -> !isGivenUp(vm)),
             listed.row(use).entrySet().stream()
                 .filter(each -> !ledger.agent(each.getKey()).getOff())
                 .flatMap(each -> each.getValue().stream())
                 .sorted())
         .distinct();
+  }
+
+  private boolean isGivenUp(String name) {
+    return ledger.fleet().find(name) instanceof VmState vm
+        && vm.stranded()
+        && !vm.keepsPlace()
+        && new ShutOffVms(ledger).isGivenUp(vm);
   }
 
   /** Whether a guest uses a disk at this address, or is known to have used one. */

@@ -8,7 +8,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
-import waves.control.ledger.inventory.Intake;
+import waves.control.ledger.inventory.InventoryIntake;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
@@ -76,7 +76,8 @@ public final class Details {
     return Hashing.farmHashFingerprint64()
         .newHasher()
         .putBoolean(command.getAnyway())
-        .putUnencodedChars(String.join("\n", Intake.inventoryOf(command).getMoreToHallsList()))
+        .putUnencodedChars(
+            String.join("\n", InventoryIntake.inventoryOf(command).getMoreToHallsList()))
         .hash()
         .asLong();
   }

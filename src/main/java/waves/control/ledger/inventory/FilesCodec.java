@@ -8,7 +8,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.inventory.Intake.Difference;
+import waves.control.ledger.inventory.InventoryIntake.Difference;
 import waves.control.ledger.tables.NotLogged;
 import waves.control.ledger.tables.RowCodec;
 import waves.control.proto.FilesRow;
@@ -19,13 +19,13 @@ import waves.control.proto.FilesRow;
  */
 public final class FilesCodec implements RowCodec<SiteIndex> {
   @NotLogged(LOCAL)
-  private Supplier<@Nullable Intake> brought = () -> null;
+  private Supplier<@Nullable InventoryIntake> brought = () -> null;
 
   @NotLogged(LOCAL)
   private @Nullable Difference decoded;
 
   /** Gives the inventory of the entry at hand, or null if its command has none. */
-  public void expect(Supplier<@Nullable Intake> intake) {
+  public void expect(Supplier<@Nullable InventoryIntake> intake) {
     brought = intake;
     decoded = null;
   }
@@ -38,9 +38,9 @@ public final class FilesCodec implements RowCodec<SiteIndex> {
   @Override
   public ByteString encode(@Nullable SiteIndex replaced, SiteIndex next) {
     SiteIndex old = requireNonNullElse(replaced, SiteIndex.NONE);
-    return brought.get() instanceof Intake intake && intake.hasMade(next, old)
+    return brought.get() instanceof InventoryIntake intake && intake.hasMade(next, old)
         ? ByteString.EMPTY
-        : Intake.edit(old, next).toByteString();
+        : InventoryIntake.edit(old, next).toByteString();
   }
 
   @Override
@@ -48,8 +48,10 @@ public final class FilesCodec implements RowCodec<SiteIndex> {
       throws InvalidProtocolBufferException {
     SiteIndex old = requireNonNullElse(replaced, SiteIndex.NONE);
     FilesRow row = FilesRow.parseFrom(logged);
-    Intake intake =
-        row.hasEdit() ? Intake.edited(old, row.getInventory(), row.getEdit()) : brought.get();
+    InventoryIntake intake =
+        row.hasEdit()
+            ? InventoryIntake.edited(old, row.getInventory(), row.getEdit())
+            : brought.get();
     decoded = requireNonNull(intake, "the entry's command has no files").from(old);
     return decoded.next();
   }

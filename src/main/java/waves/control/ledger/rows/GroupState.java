@@ -5,7 +5,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import waves.control.ledger.rows.HostDrains.Claim;
+import waves.control.ledger.rows.NamedRequests.Claim;
 import waves.control.ledger.rows.VmState.Absentee;
 import waves.control.proto.SplitState;
 import waves.site.VmRules;

@@ -26,7 +26,7 @@ public final class Requests {
   private final RowTable<Long, Request> byId;
   private final Cell<Long> lastId;
   private final EvacuationScopes scopes;
-  private final HostDrains named;
+  private final NamedRequests named;
 
   /** Each request's id, once for every membership that names it. */
   @NotLogged(INDEX)
@@ -40,7 +40,7 @@ public final class Requests {
     byId = tables.logged(TableName.REQUESTS, new TreeMap<>(), RowCodec.LONG, patches);
     lastId = tables.loggedCell(TableName.LAST_REQUEST_ID, 0L, RowCodec.LONG);
     scopes = new EvacuationScopes(tables, this);
-    named = new HostDrains(tables, this, scopes);
+    named = new NamedRequests(tables, this, scopes);
     byId.indexedBy((old, next) -> {
       scopes.follow(old, next);
       named.follow(old, next);
@@ -51,7 +51,7 @@ public final class Requests {
     return scopes;
   }
 
-  public HostDrains named() {
+  public NamedRequests named() {
     return named;
   }
 
@@ -139,7 +139,7 @@ public final class Requests {
     return perhapsUnused.stream()
         .filter(id -> named.has(id) && !members.contains(id))
         .map(this::get)
-        .filter(request -> !HostDrains.hasHostsLeft(request) && request.getEndedEpochMs() == 0)
+        .filter(request -> !NamedRequests.hasHostsLeft(request) && request.getEndedEpochMs() == 0)
         .toList();
   }
 

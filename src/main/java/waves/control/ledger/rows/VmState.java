@@ -45,7 +45,7 @@ public record VmState(
     Standing standing,
     String askedHall,
     OwnMove move,
-    List<Demand> requests,
+    List<RankedRequest> requests,
     @Nullable Goal goal,
     @Nullable Absentee heldBy,
     List<Long> drains,
@@ -103,6 +103,11 @@ public record VmState(
   /** Whether it has no process, and is only defined on its host. */
   public boolean shutOff() {
     return vm.isShutOff();
+  }
+
+  /** Whether it was shut off when its host was lost. It may be intact there, with its disks. */
+  public boolean stranded() {
+    return shutOff() && observed.getPresence() == Presence.LOST;
   }
 
   /** Whether its host does not list it and none ever did, so that it may yet run there. */
@@ -187,9 +192,9 @@ public record VmState(
   /** Whether its goal is that of a {@code move --back} to another host of the hall it is in. */
   public boolean movesBackInHall() {
     return staysInHall()
-        && Iterables.find(requests, one -> one.state() == Demand.State.ACTIVE, null)
-            instanceof Demand first
-        && first.kind() == Demand.Kind.MOVE_BACK;
+        && Iterables.find(requests, one -> one.state() == RankedRequest.State.ACTIVE, null)
+            instanceof RankedRequest first
+        && first.kind() == RankedRequest.Kind.MOVE_BACK;
   }
 
   public VmState heading(
@@ -212,7 +217,7 @@ public record VmState(
         forDrains);
   }
 
-  public VmState withRequests(List<Demand> ranked, List<Long> wanting) {
+  public VmState withRequests(List<RankedRequest> ranked, List<Long> wanting) {
     return new VmState(
         declared,
         observed,
@@ -238,27 +243,28 @@ public record VmState(
   public boolean awaitsMates() {
     return goal == null
         && heldBy == null
-        && Iterables.any(requests, one -> one.state() == Demand.State.ACTIVE && !one.met());
+        && Iterables.any(requests, one -> one.state() == RankedRequest.State.ACTIVE && !one.met());
   }
 
   /** Whether any request is still to move it, though it may be held, excluded or absent. */
   public boolean hasOpenRequest() {
-    return Iterables.any(requests, Demand::isOpen);
+    return Iterables.any(requests, RankedRequest::isOpen);
   }
 
   /**
    * The open requests of host drains, and the move back that undoes one, in the order in which they
    * would be served.
    */
-  public List<Demand> besideEvacuation() {
+  public List<RankedRequest> besideEvacuation() {
     return requests.stream()
-        .filter(one -> one.isOpen() && (one.drain() != 0 || one.kind() == Demand.Kind.MOVE_BACK))
-        .sorted(Comparator.comparing(Demand::state))
+        .filter(
+            one -> one.isOpen() && (one.drain() != 0 || one.kind() == RankedRequest.Kind.MOVE_BACK))
+        .sorted(Comparator.comparing(RankedRequest::state))
         .toList();
   }
 
   /** Its first request of this kind, or null. */
-  public @Nullable Demand first(Demand.Kind kind) {
+  public @Nullable RankedRequest first(RankedRequest.Kind kind) {
     return Iterables.find(requests, one -> one.kind() == kind, null);
   }
 
@@ -269,7 +275,9 @@ public record VmState(
 
   /** Whether it has yet to make such a move for a request that has no name, and so no record. */
   public boolean undoingUnnamed() {
-    return undoing() && first(Demand.Kind.MOVE_BACK) instanceof Demand back && back.drain() == 0;
+    return undoing()
+        && first(RankedRequest.Kind.MOVE_BACK) instanceof RankedRequest back
+        && back.drain() == 0;
   }
 
   /** Whether it has yet to make that move, and could make it from where it runs. */

@@ -8,8 +8,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
-import waves.control.leader.leases.Flight;
-import waves.control.leader.leases.FlightTest;
+import waves.control.leader.leases.LeaderAttempt;
+import waves.control.leader.leases.LeaderAttemptTest;
 import waves.control.ledger.Ledger;
 import waves.control.proto.Attempt;
 import waves.control.proto.AttemptReport;
@@ -23,7 +23,7 @@ final class ImpedimentTrackerTest {
   void failuresCloseADestinationUnlessItOnlyRefusedThoseGuests(boolean refused) {
     var tracker = new ImpedimentTracker(new Ledger(), _ -> true);
     for (String vm : List.of("one", "two", "three")) {
-      Flight flight = FlightTest.flight();
+      LeaderAttempt flight = LeaderAttemptTest.flight();
       flight.vm = new Vm(vm, "a0", 1, 1, "", "", "", 1, 0, null, null, List.of());
       flight.attempt = Attempt.newBuilder().setOutcome(Outcome.ABORTED).build();
       flight.reports.hearDestination(
@@ -40,7 +40,7 @@ final class ImpedimentTrackerTest {
   void oneGuestIsEnoughToBlameADestinationThatStartsNoEmptyOne(boolean startsNothing) {
     var tracker = new ImpedimentTracker(new Ledger(), _ -> true);
     for (int i = 0; i < 2; i++) {
-      Flight flight = FlightTest.flight();
+      LeaderAttempt flight = LeaderAttemptTest.flight();
       flight.attempt = Attempt.newBuilder().setOutcome(Outcome.ABORTED).build();
       flight.reports.hearDestination(
           AttemptReport.newBuilder().setStep(Step.FAILED).setHostAtFault(startsNothing).build());
@@ -55,7 +55,7 @@ final class ImpedimentTrackerTest {
   void anOnlyDestinationThatCannotTryAnEmptyGuestIsBlamedToo() {
     var tracker = new ImpedimentTracker(new Ledger(), _ -> true);
     for (int i = 0; i < 6; i++) {
-      Flight flight = FlightTest.flight();
+      LeaderAttempt flight = LeaderAttemptTest.flight();
       flight.vm = new Vm("vm" + i, "a0", 1, 1, "", "", "", 1, 0, null, null, List.of());
       flight.attempt = Attempt.newBuilder().setOutcome(Outcome.ABORTED).build();
       flight.reports.hearDestination(AttemptReport.newBuilder().setStep(Step.FAILED).build());
@@ -74,7 +74,7 @@ final class ImpedimentTrackerTest {
     var tracker = new ImpedimentTracker(new Ledger(), _ -> true);
     var failed = AttemptReport.newBuilder().setStep(Step.FAILED).setRefusedGuest(true).build();
     for (int i = 0; i < atSource + atDestination; i++) {
-      Flight flight = FlightTest.flight();
+      LeaderAttempt flight = LeaderAttemptTest.flight();
       flight.attempt = Attempt.newBuilder().setOutcome(Outcome.ABORTED).build();
       if (i < atSource) {
         flight.reports.hearSource(failed, 0);
@@ -90,13 +90,13 @@ final class ImpedimentTrackerTest {
   void failuresAtDifferentStagesAreNotTakenForTheGuestsOwn() {
     var tracker = new ImpedimentTracker(new Ledger(), _ -> true);
     for (int i = 0; i < 2; i++) {
-      Flight flight = FlightTest.flight();
+      LeaderAttempt flight = LeaderAttemptTest.flight();
       flight.attempt = Attempt.newBuilder().setOutcome(Outcome.ABORTED).build();
       flight.reports.hearDestination(
           AttemptReport.newBuilder().setStep(Step.FAILED).setRefusedGuest(true).build());
       tracker.decided(flight, List.of(), 0);
     }
-    Flight lost = FlightTest.flight();
+    LeaderAttempt lost = LeaderAttemptTest.flight();
     lost.attempt = Attempt.newBuilder().setOutcome(Outcome.REVERTED).build();
     lost.reports.hearDestination(AttemptReport.newBuilder().setStep(Step.LOST).build());
     tracker.concluded(lost, 0);

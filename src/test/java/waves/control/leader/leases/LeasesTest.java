@@ -59,7 +59,8 @@ class LeasesTest {
     var sender = new Session("a0", 1);
     sender.proved = new Session.Ask(0, 0);
     var flight =
-        new Flight(Attempt.getDefaultInstance(), VM, FROM, TO, sender, new Session("b0", 1), 0);
+        new LeaderAttempt(
+            Attempt.getDefaultInstance(), VM, FROM, TO, sender, new Session("b0", 1), 0);
     flight.lease.endsAtS = 1;
     flight.lease.unfinished = true;
     leases.open(flight, ledger.fleet(), Map.of("link", 5_000_000L));
@@ -112,7 +113,7 @@ class LeasesTest {
     var mended = new Host("a0", "a", "mended", 1L << 40, 8, 1e10);
     survey(mended);
     var flight =
-        new Flight(
+        new LeaderAttempt(
             Attempt.getDefaultInstance(),
             VM,
             mended,

@@ -27,7 +27,7 @@ class ReceiptsTest {
           LinkPath.of(wire),
           List.of(new LinkAccount(new Hop(wire, "a"), new Outages())),
           new RoundTrip());
-  private final Flight flight = FlightTest.flight();
+  private final LeaderAttempt flight = LeaderAttemptTest.flight();
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -7,23 +7,23 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import waves.control.leader.grants.LogSpeed;
-import waves.control.leader.leases.Flight;
-import waves.control.leader.leases.FlightTest;
+import waves.control.leader.leases.LeaderAttempt;
+import waves.control.leader.leases.LeaderAttemptTest;
 
 class StopGateTest {
   private final LogSpeed log = new LogSpeed();
   private final StopGate gate = new StopGate(List.of(), log, () -> true);
 
   private void landed(double spanS, double nowS) {
-    gate.landed(FlightTest.flight(), nowS - spanS, nowS, nowS);
+    gate.landed(LeaderAttemptTest.flight(), nowS - spanS, nowS, nowS);
   }
 
   /** Orders as many guests as the gate lets through. */
-  private List<Flight> stopAll(double nowS) {
-    List<Flight> stopped = new ArrayList<>();
-    for (Flight next = FlightTest.flight();
+  private List<LeaderAttempt> stopAll(double nowS) {
+    List<LeaderAttempt> stopped = new ArrayList<>();
+    for (LeaderAttempt next = LeaderAttemptTest.flight();
         gate.admit(List.of(next), 0.3, 0.02, nowS);
-        next = FlightTest.flight()) {
+        next = LeaderAttemptTest.flight()) {
       next.switchover.order(0.02, 0.25, nowS);
       stopped.add(next);
     }
@@ -35,7 +35,7 @@ class StopGateTest {
     List<Integer> windows = new ArrayList<>();
     for (double spanS : spansS) {
       double atS = windows.size();
-      List<Flight> stopped = stopAll(atS);
+      List<LeaderAttempt> stopped = stopAll(atS);
       stopped.forEach(flight -> gate.landed(flight, atS + spanS, atS + spanS, atS + spanS));
       windows.add(stopped.size());
     }

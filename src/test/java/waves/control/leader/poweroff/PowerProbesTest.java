@@ -7,7 +7,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.SchedulerEffects;
 import waves.control.ledger.Ledger;
-import waves.control.ledger.Snapshots;
+import waves.control.ledger.LedgerSnapshots;
 import waves.control.proto.Snapshot;
 
 class PowerProbesTest {
@@ -18,7 +18,7 @@ class PowerProbesTest {
     saved.getObservedBuilder().addAgentsBuilder().setHost("a").setOff(true).setOffAddressLost(lost);
     var probes =
         new PowerProbes(
-            Snapshots.restore(saved.build()),
+            LedgerSnapshots.restore(saved.build()),
             Reflection.newProxy(SchedulerEffects.class, (_, _, _) -> null));
     assertThat(probes.isOff("a", 1)).isEqualTo(!lost);
   }

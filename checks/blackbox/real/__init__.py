@@ -1,0 +1,1 @@
+"""The checker's clients, faults and items on real guests and storage, which checks/real-promises runs."""

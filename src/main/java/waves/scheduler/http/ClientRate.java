@@ -1,0 +1,67 @@
+package waves.scheduler.http;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+
+/**
+ * Gives each client a steady rate of one kind of request, and a burst for which it has saved up. A
+ * request beyond that is given a later turn. See journal/api-floods.md for the rates.
+ */
+final class ClientRate {
+  /** A client that has been quiet may spend this much of its rate at once. */
+  private static final Duration BURST = Duration.ofSeconds(5);
+
+  /** Large answers count against a client's rate, which they use up at this many bytes a second. */
+  private static final long ANSWER_BYTES_PER_S = 32 << 20;
+
+  private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final int perS;
+  private final String what;
+  private final LongSupplier nanos;
+
+  /** By client, until when its rate is used up. */
+  private final Cache<String, Long> spentUntil =
+      CacheBuilder.newBuilder().expireAfterWrite(Duration.ofMinutes(1)).build();
+
+  ClientRate(int perS, String what, LongSupplier nanos) {
+    this.perS = perS;
+    this.what = what;
+    this.nanos = nanos;
+  }
+
+  /** Books the client's next turn and returns the wait for it, unless that would be too long. */
+  synchronized Optional<Duration> book(String client, Duration longestWait) {
+    Duration wait = Duration.ofNanos(Math.max(0, spentUntil(client) - nanos.getAsLong()));
+    if (wait.compareTo(longestWait) > 0) {
+      return Optional.empty();
+    }
+    spend(client, SECOND_NANOS / perS);
+    return Optional.of(wait);
+  }
+
+  /** Charges the client for an answer, whose size is known only afterwards. */
+  synchronized void answered(String client, int bytes) {
+    spend(client, bytes * SECOND_NANOS / ANSWER_BYTES_PER_S);
+  }
+
+  String refusal(String client) {
+    return ("Too many requests from %s. A scheduler serves each client %d %s a second, and fewer if"
+            + " the answers are large. Wait a second, and repeat the request.")
+        .formatted(client, perS, what);
+  }
+
+  private void spend(String client, long costNanos) {
+    spentUntil.put(client, spentUntil(client) + costNanos);
+  }
+
+  private long spentUntil(String client) {
+    long earliest = nanos.getAsLong() - BURST.toNanos();
+    return spentUntil.getIfPresent(client) instanceof Long until && until - earliest > 0
+        ? until
+        : earliest;
+  }
+}
