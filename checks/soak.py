@@ -11,9 +11,11 @@ import signal
 import struct
 import threading
 import time
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
+import post_mortem
 from ceph_cluster import POOL
 from ceph_guests import CephHosts
 from device_guests import DeviceHosts, IscsiHosts
@@ -59,6 +61,18 @@ class Soak:
         for guest in self.guests:
             guest.await_writes()
         cluster.ask("survey", cluster.site, check=False)
+
+    def command(self, words: list[str]) -> list[str | Path]:
+        return [self.cluster.waves, *words, "--cluster", self.cluster.file]
+
+    @contextlib.contextmanager
+    def explained(self) -> Iterator[None]:
+        """Says why if the check fails. If it passes, this counts the aborted attempts by their reasons."""
+        with post_mortem.on_failure(self.command, self.folder):
+            yield
+        reasons = Counter(event["reason"] for event in post_mortem.events(self.command) if event["event"] == "ABORTED")
+        print(f"{reasons.total()} attempts were aborted", *(f"  {n}: {why}" for why, n in reasons.most_common()),
+              sep="\n")
 
     @staticmethod
     def acts(driver: str) -> list[tuple[str, str]]:

@@ -7,6 +7,8 @@ import time
 from pathlib import Path
 from typing import Any, Callable, Iterable
 
+import post_mortem
+
 from .guest import DESTINATIONS, SOURCES, Guest, attributes, domains, virsh
 from .hosts import WAVES, Host, run, until
 from .zoo import Zoo, elapsed, note
@@ -127,6 +129,9 @@ def by_waves(zoo: Zoo) -> None:
         guest.moving = guest.name in in_state(rows, "MOVING", "STOPPED")
     for line in racks.splitlines():
         note("racks: " + line)
+    if any(domains(zoo.hosts[name]) for name in SOURCES):
+        post_mortem.report(lambda words: [WAVES, *words, "--cluster", zoo.hall.cluster],
+                           Path(zoo.hall.dir).glob("*.log"))
 
 
 WAYS: dict[str, Callable[[Zoo], None]] = {"waves": by_waves, "virsh": by_virsh}
