@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import waves.control.guests.AgentRevision;
 import waves.control.guests.PausedGuests;
 import waves.control.proto.Grant;
 import waves.control.proto.Guest;
@@ -140,6 +141,7 @@ final class GuestCensus {
               .setFinished(finishedWhenAsked)
               .setRelist(relistWhenAsked)
               .setStreamFormat(Framing.STREAM_FORMAT)
+              .setAgentRevision(AgentRevision.CURRENT)
               .setTellsStorage(true)
               .setAnswered(guests != null)
               .addAllGuests(known)
