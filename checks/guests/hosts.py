@@ -117,7 +117,8 @@ class Host:
         self.socket = self.home + "/run/libvirt/libvirt-sock"
         self.agent_socket = "/run/libvirt/libvirt-sock"
         self.cluster = f"{hall.dir}/cluster.json"  # Where its agent finds the schedulers.
-        self.launcher = WAVES
+        self.launcher = hall.waves
+        self.options = ""  # More of the agent's --hypervisor, such as "&store=NAME:DIR".
         self.machine: subprocess.Popen[bytes] | None = None
         self.agent: subprocess.Popen[bytes] | None = None
         for folder in "libvirt", "waves":
@@ -176,7 +177,7 @@ class Host:
                 self.launcher, "agent", "--host", self.name, "--cluster", self.cluster, "--listen", address,
                 "--sflow", address,
                 "--hypervisor", f"libvirt:{self.agent_socket}?folder=/run/waves-libvirt&disks={IMAGES}"
-                "&devices=/dev/guests/"],
+                f"&devices=/dev/guests/{self.options}"],
             umask=0o007, env=dict(os.environ, WAVES_CACHE="/proc/none", TMPDIR="/tmp"),
             stdout=self.hall.log(self.name + "-agent"), stderr=subprocess.STDOUT)
 
@@ -195,11 +196,12 @@ class Host:
 class Hall:
     """Hosts whose names begin with `a` are in the hall to be emptied, and the others in the second hall."""
 
-    def __init__(self, hosts: Iterable[str], schedulers: int = 1) -> None:
+    def __init__(self, hosts: Iterable[str], schedulers: int = 1, waves: str = WAVES) -> None:
         if os.geteuid() != 0:
             raise Fault("it needs root, for namespaces with several users")
         # Under KVM the agents get no waiver, so they would refuse a guest that was emulated after all.
         os.environ["WAVES_ALLOW_EMULATION"] = "0" if uses_kvm() else "1"
+        self.waves = waves
         self.dir = tempfile.mkdtemp(prefix="zoo")
         self.shared, self.site, self.cluster = (f"{self.dir}/{name}" for name in ("shared", "site", "cluster.json"))
         self.ip = f"127.{random.randint(20, 250)}.{random.randint(1, 250)}.1"
@@ -219,7 +221,8 @@ class Hall:
     def start(self) -> None:
         for host in self.hosts.values():
             host.power_on()
-        must([WAVES, "certs", "operator:admin", *("agent:" + name for name in self.hosts), "--cluster", self.cluster])
+        must([self.waves, "certs", "operator:admin", *("agent:" + name for name in self.hosts),
+              "--cluster", self.cluster])
         must(["chmod", "-R", "a+rX", self.dir + "/credentials"])
         for name in self.scheduler_ids:
             self.start_scheduler(name)
@@ -228,7 +231,7 @@ class Hall:
 
     def start_scheduler(self, name: str) -> None:
         self.schedulers[name] = subprocess.Popen(
-            [WAVES, "scheduler", "--id", name, "--cluster", self.cluster, "--data", f"{self.dir}/data-{name}",
+            [self.waves, "scheduler", "--id", name, "--cluster", self.cluster, "--data", f"{self.dir}/data-{name}",
              "--runtime", f"{self.dir}/mark-{name}"], stdout=self.log(name), stderr=subprocess.STDOUT)
 
     def log(self, name: str) -> IO[str]:
