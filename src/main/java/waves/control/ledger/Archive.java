@@ -78,8 +78,11 @@ public final class Archive {
 
   /** Gives a record what its report needs of that ledger, with the commands given during it. */
   private static PastEvacuation completed(PastEvacuation heading, Snapshot whole) {
+    // Every replica must make the same record, whatever its release. The snapshot around the record
+    // says which releases can read it.
     Snapshot.Builder kept =
         whole.toBuilder()
+            .setVersion(Ledger.FIRST_ROW_FORMAT)
             .clearPast()
             .clearDiskTable()
             .clearDrainUsage()

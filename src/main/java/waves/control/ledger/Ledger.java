@@ -55,7 +55,13 @@ public final class Ledger {
    * Of the log entries and snapshots that this release writes. A changed rule needs no new one. A
    * new table or field does, since an older scheduler would drop it or decide without it.
    */
-  public static final int FORMAT_VERSION = 6;
+  public static final int FORMAT_VERSION = 7;
+
+  /**
+   * The first format whose entries hold rows. Each later one only adds tables and fields, so this
+   * ledger reads all of them as they are.
+   */
+  public static final int FIRST_ROW_FORMAT = 6;
 
   private final Tables tables = new Tables();
   private final Archive archive = new Archive(tables, this);
@@ -183,8 +189,12 @@ public final class Ledger {
     transfers.takeChanged();
   }
 
+  static boolean reads(int version) {
+    return version >= FIRST_ROW_FORMAT && version <= FORMAT_VERSION;
+  }
+
   static void requireFormat(int version, String what) {
-    if (version != FORMAT_VERSION) {
+    if (!reads(version)) {
       throw new IllegalStateException(
           "a %s has format version %d, and this release reads up to version %d; upgrade this scheduler"
               .formatted(what, version, FORMAT_VERSION));

@@ -72,6 +72,12 @@ public final class LedgerReplica {
 
   private long lastDecision;
 
+  /**
+   * The latest format that has committed, which snapshots carry. So a scheduler of the release
+   * before can read them until one of this release has led.
+   */
+  private int format = Ledger.FIRST_ROW_FORMAT;
+
   /** The decision for which another thread has the draft. Nothing else may touch that meanwhile. */
   private @Nullable Supplier<Drafted> lent;
 
@@ -82,6 +88,7 @@ public final class LedgerReplica {
   public LedgerReplica(Snapshot snapshot) {
     this(LedgerSnapshots.restore(snapshot), LedgerRules::decide);
     lastDecision = snapshot.getLastDecision();
+    format = snapshot.getVersion();
     snapshot.getHeldList().forEach(entry -> hold(entry, null));
   }
 
@@ -107,8 +114,14 @@ public final class LedgerReplica {
   public Supplier<Snapshot> snapshot() {
     Supplier<Snapshot> begun = LedgerSnapshots.begin(committed);
     long last = lastDecision;
+    int version = format;
     List<Entry> commands = held.values().stream().map(Held::entry).toList();
-    return () -> begun.get().toBuilder().setLastDecision(last).addAllHeld(commands).build();
+    return () ->
+        begun.get().toBuilder()
+            .setVersion(version)
+            .setLastDecision(last)
+            .addAllHeld(commands)
+            .build();
   }
 
   /**
@@ -127,17 +140,20 @@ public final class LedgerReplica {
 
   /** Whether a committed entry is a command that is only to be held. */
   public static boolean isToHold(Entry entry) {
-    return entry.getVersion() == Ledger.FORMAT_VERSION && !entry.hasDecision();
+    return Ledger.reads(entry.getVersion()) && !entry.hasDecision();
   }
 
   /** Keeps a committed command for its decision. The caller may have made its intake already. */
   public void hold(Entry entry, @Nullable InventoryIntake intake) {
-    dropHeldBefore(entry);
+    reach(entry);
     held.put(entry.getSeq(), new Held(entry, intake));
   }
 
-  /** A leader that has been replaced decides nothing more, and its commands' senders try again. */
-  private void dropHeldBefore(Entry entry) {
+  /** Notes the format and the leadership that the log has reached with this entry. */
+  private void reach(Entry entry) {
+    Ledger.requireFormat(entry.getVersion(), "log entry");
+    format = Math.max(format, entry.getVersion());
+    // A leader that has been replaced decides nothing more, and its commands' senders try again.
     held.values().removeIf(one -> one.entry().getLeadership() != entry.getLeadership());
   }
 
@@ -221,9 +237,8 @@ public final class LedgerReplica {
 
   /** Takes a committed decision, in the log's order. No rule runs. */
   public Stored store(Entry entry) {
-    Ledger.requireFormat(entry.getVersion(), "log entry");
+    reach(entry);
     Decision decision = entry.getDecision();
-    dropHeldBefore(entry);
     Held command = decision.getOfHeld() ? held.remove(entry.getSeq()) : new Held(entry, null);
     if (decision.getNumber() != lastDecision + 1 || command == null) {
       return skip(entry);

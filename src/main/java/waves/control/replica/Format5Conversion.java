@@ -26,7 +26,7 @@ final class Format5Conversion {
       past.setLedger(snapshot(record).toByteString());
     }
     Format5Requests.convert(old, next);
-    return next.setVersion(Ledger.FORMAT_VERSION).build();
+    return next.setVersion(Ledger.FIRST_ROW_FORMAT).build();
   }
 
   static List<Attempt> attempts(List<waves.released.format5.proto.Attempt> old) {
