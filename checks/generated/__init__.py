@@ -1,0 +1,1 @@
+"""Halls of libvirt guests that are drawn from a seed, for `checks/halls`."""
