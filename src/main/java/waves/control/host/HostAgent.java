@@ -23,6 +23,7 @@ import waves.control.proto.FlowSummary;
 import waves.control.proto.Grant;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
+import waves.control.proto.ImageQuestion;
 import waves.control.proto.IndexState;
 import waves.control.proto.Join;
 import waves.control.proto.Listing;
@@ -137,6 +138,13 @@ public final class HostAgent {
     }
   }
 
+  /** The same. See {@link TransferEffects#answered}. */
+  public void ask(ImageQuestion question) {
+    if (member != null) {
+      member.reporter().tell(ToScheduler.newBuilder().setImageQuestion(question).build());
+    }
+  }
+
   public boolean idle() {
     return sides.all().isEmpty();
   }
@@ -199,6 +207,16 @@ public final class HostAgent {
       case DELETE_DISKS -> {
         if (effects.transfers() instanceof TransferEffects able) {
           able.deleteSetAside(message.getDeleteDisks());
+        }
+      }
+      case IMAGE_QUESTION -> {
+        if (effects.transfers() instanceof TransferEffects able) {
+          able.asked(scheduler, message.getImageQuestion());
+        }
+      }
+      case IMAGE_ANSWER -> {
+        if (effects.transfers() instanceof TransferEffects able) {
+          able.answered(message.getImageAnswer());
         }
       }
       case BOOKINGS -> {

@@ -2,6 +2,8 @@ package waves.control.host;
 
 import java.util.List;
 import waves.control.proto.DeleteDisks;
+import waves.control.proto.ImageAnswer;
+import waves.control.proto.ImageQuestion;
 import waves.control.proto.Lane;
 import waves.control.proto.Transfer;
 
@@ -31,4 +33,10 @@ public interface TransferEffects {
 
   /** Answered by {@link HostAgent#disksChanged}. */
   void deleteSetAside(DeleteDisks order);
+
+  /** Finds out whether this host's guests need the images, and tells that scheduler. */
+  default void asked(String scheduler, ImageQuestion question) {}
+
+  /** The leader's answer to {@link HostAgent#ask(ImageQuestion)}. */
+  default void answered(ImageAnswer answer) {}
 }

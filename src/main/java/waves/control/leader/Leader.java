@@ -50,6 +50,7 @@ import waves.control.leader.moves.Urgency;
 import waves.control.leader.poweroff.Announcer;
 import waves.control.leader.poweroff.EmptiedHosts;
 import waves.control.leader.poweroff.RackCheck;
+import waves.control.leader.seeds.ImagePolls;
 import waves.control.leader.seeds.Seeder;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.HeavyCommands;
@@ -115,6 +116,7 @@ public final class Leader {
   private final EmptiedHosts emptied;
   private final LeaderAttempts flights;
   private final Seeder seeder;
+  private final ImagePolls images;
   private final Prover prover;
   private final BookingTracker bookings;
   private final LossWatch losses;
@@ -172,6 +174,7 @@ public final class Leader {
     emptied = new EmptiedHosts(ledger, outbox, rackCheck, nowS);
     losses = new LossWatch(ledger, registry, prover, disks, nowS);
     seeder = Seeder.of(term, ledger, outbox, registry, leases, prover, effects);
+    images = new ImagePolls(ledger, registry, effects);
     budgets = new LoweredBudgets(ledger, leases, flights.all(), toGrant);
     granter = new Granter(term, ledger, leases, seeder.reads(), budgets, registry.gaps, effects);
     gate = flights.gate();
@@ -355,6 +358,9 @@ public final class Leader {
       case SAMPLED -> sampled(host, message.getSampled(), nowS);
       case COMPRESSION_SAMPLED -> sampled(host, message.getCompressionSampled(), nowS);
       case BELONGS -> prover.read(_ -> registry.answer(host, message.getBelongs()), nowS);
+      case IMAGE_QUESTION ->
+          prover.read(atS -> images.asked(host, message.getImageQuestion(), atS), nowS);
+      case IMAGE_ANSWER -> images.answered(host, message.getImageAnswer(), nowS);
       case TIME_OF_DAY -> wallClock.hear(host, message.getTimeOfDay(), nowS);
       case BOOKING_REPORT -> bookings.hear(host, message.getBookingReport(), nowS);
       case AHEAD -> losses.hear(host, message.getAhead(), nowS);
@@ -669,6 +675,7 @@ public final class Leader {
     budgets.review(nowS);
     flights.remind(nowS);
     seeder.seeds().tick(nowS);
+    images.tick(nowS);
     bookings.tick(nowS);
     seeder.indexer().tick(nowS);
     prover.tick(nowS);

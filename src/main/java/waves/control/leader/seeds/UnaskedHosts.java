@@ -1,0 +1,152 @@
+package waves.control.leader.seeds;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import waves.control.guests.AgentRevision;
+import waves.control.guests.ImageUses;
+import waves.control.leader.agents.AgentRegistry;
+import waves.control.leader.leases.Session;
+import waves.control.ledger.Ledger;
+import waves.control.ledger.ShutOffVms;
+import waves.control.ledger.rows.VmState;
+import waves.control.proto.AgentState;
+import waves.control.proto.AskedImage;
+import waves.control.proto.Guest;
+import waves.control.proto.ImageUse;
+import waves.control.proto.Listing;
+import waves.control.proto.OpenFile;
+import waves.site.Shell;
+
+/**
+ * Sorts the hosts for one poll about a store's images, and judges those that cannot be asked: the
+ * ones that are silent or off, whose agents are too old, or that were never told of the store.
+ *
+ * <p>The log and the listings know such a host's files only by a hash of each path as that host
+ * spells it, and lack what snapshots rest on. So a match proves that an image is used, but a miss
+ * proves nothing while the host has any guest on the store.
+ */
+final class UnaskedHosts {
+  /** A verdict that stands for every image but those that except its VM. */
+  private record Finding(String vm, ImageUse use) {}
+
+  private final Ledger ledger;
+  private final String store;
+  private final Set<Long> keys;
+  private final List<String> able = new ArrayList<>();
+  private final ListMultimap<Long, Finding> usersByKey = ArrayListMultimap.create();
+  private final List<Finding> doubts = new ArrayList<>();
+
+  UnaskedHosts(Ledger ledger, AgentRegistry registry, String store, List<AskedImage> images) {
+    this.ledger = ledger;
+    this.store = store;
+    keys = images.stream().map(image -> ImageUses.keyOf(image.getPath())).collect(toSet());
+    Set<String> hosts = new TreeSet<>();
+    ledger.agents().forEach(agent -> hosts.add(agent.getHost()));
+    ledger.fleet().site().hosts().forEach(host -> hosts.add(host.name()));
+    for (String host : hosts) {
+      Session session = registry.find(host);
+      Listing listing = session == null ? null : session.listing;
+      if (listing != null && hasStore(listing) && AgentRevision.provesSafety(listing)) {
+        able.add(host);
+      } else if (listing != null && listing.getAnswered()) {
+        judgeListed(host, listing);
+      } else {
+        judgeSilent(host, session == null ? Listing.getDefaultInstance() : session.sent);
+      }
+    }
+  }
+
+  List<String> ableToAnswer() {
+    return able;
+  }
+
+  /** What the other hosts add to the verdict. */
+  ImageUse useOf(AskedImage image) {
+    return first(usersByKey.get(ImageUses.keyOf(image.getPath())), image)
+        .or(() -> first(doubts, image))
+        .orElse(ImageUses.FREE);
+  }
+
+  private static Optional<ImageUse> first(List<Finding> findings, AskedImage image) {
+    return findings.stream()
+        .filter(found -> found.vm.isEmpty() || !found.vm.equals(image.getExceptVm()))
+        .map(Finding::use)
+        .findFirst();
+  }
+
+  private boolean hasStore(Listing listing) {
+    return listing.getDiskFoldersList().stream().anyMatch(own -> own.getStore().equals(store));
+  }
+
+  private void judgeListed(String host, Listing listing) {
+    for (List<Guest> guests : List.of(listing.getGuestsList(), listing.getShutOffGuestsList())) {
+      guests.forEach(guest -> noteUsers(host, guest.getVm(), guest.getStorage().getFilesList()));
+    }
+    if (hasStore(listing)) {
+      ImageUse tooOld =
+          ImageUses.unknown(
+              "the agent of %s is too old to say what its guests use; upgrade it".formatted(host));
+      listing.getGuestsList().forEach(guest -> doubts.add(new Finding(guest.getVm(), tooOld)));
+      listing.getShutOffList().forEach(vm -> doubts.add(new Finding(vm, tooOld)));
+    }
+    judgeLogged(host, "whose agent was not started with that store");
+  }
+
+  /** {@code last} is empty unless this leader has heard the host. */
+  private void judgeSilent(String host, Listing last) {
+    AgentState agent = ledger.agent(host);
+    if (agent.getIncarnation() > 0 && !agent.getOff() && (!last.getAnswered() || hasStore(last))) {
+      doubts.add(
+          new Finding(
+              "",
+              ImageUses.unknown(
+                  "%s does not answer; start its agent, or say that it is off with `%s`"
+                      .formatted(host, Shell.option("waves resolve --host-off", host)))));
+    }
+    noteUsers(host, "", agent.getStrays().getFilesList());
+    judgeLogged(host, "which cannot be asked");
+  }
+
+  private void judgeLogged(String host, String why) {
+    for (VmState vm : ledger.fleet().allOn(host)) {
+      if (vm.present() || vm.keepsPlace() || vm.stranded()) {
+        noteUsers(host, vm.name(), vm.observed().getStorage().getFilesList());
+        if (isOnStore(vm) && !(vm.stranded() && new ShutOffVms(ledger).isGivenUp(vm))) {
+          doubts.add(
+              new Finding(
+                  vm.name(),
+                  ImageUses.unknown(
+                      "%s has disks on %s, and is on %s, %s"
+                          .formatted(vm.name(), store, host, why))));
+        }
+      }
+    }
+  }
+
+  private boolean isOnStore(VmState vm) {
+    return vm.vm().store().equals(store)
+        || vm.observed().getDisksList().stream().anyMatch(disk -> disk.getStore().equals(store))
+        || vm.observed().getStorage().getFilesList().stream()
+            .anyMatch(file -> file.getStore().equals(store));
+  }
+
+  /** Two halls may mount their own stores at one path, so a file of another store is no match. */
+  private void noteUsers(String host, String vm, List<OpenFile> files) {
+    for (OpenFile file : files) {
+      if (keys.contains(file.getKey())
+          && (file.getStore().isEmpty() || file.getStore().equals(store))) {
+        String user = vm.isEmpty() ? "a guest" : vm;
+        usersByKey.put(
+            file.getKey(),
+            new Finding(vm, ImageUses.used("on %s, %s uses it".formatted(host, user))));
+      }
+    }
+  }
+}
