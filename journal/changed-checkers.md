@@ -389,3 +389,9 @@ A model that had not written `checks/shut-off-guests` read its two unreviewed ch
 
 `EventsIT.aStuckReaderHoldsUpNothing…` demanded exactly 4,000 lines, and failed with 4,006 on a loaded machine. No agent runs in that test, so after about 20 s its six hosts are rightly announced as silent.
 It now counts those lines apart, and the last index must still be exact. A second reader found the old test wrong, and asked that the silent lines have no index and name distinct hosts of the site. They now must.
+
+## Forced starts of shut-off guests
+
+| check | change | as strict? |
+| --- | --- | --- |
+| `checks/shut-off-guests` | A start that gets around the bar may now fail on [the block](launch-block.md) too, whose message names the guest's own status file. Such a start is now also tried on a device and on a shared disk, and with the source's agent killed first. | Stricter: more starts must fail. A plain start must still fail with the bar's words. The new fault changes which trials a seed draws. |

@@ -111,8 +111,7 @@ That run drew from 198 trials, and was stopped after about 125. One other failed
 ## What is left
 
 - Two domains that name one local disk by different paths still get a copy each, unless one of them runs.
-- An owner who gets around the bar and starts the guest after the source is `READY` still leaves two guests if it has only shared disks, RBD images and block devices, or if no agent holds the locks. A new agent takes them once it has joined.
-  On RBD that was seen: the guest ran on both hosts, each on its own image. A lock on a device's node should not help, since libvirt gives each QEMU nodes of its own.
+- An owner could get around the bar if the guest had no local file, or while no agent held the locks. [A block of all launches](launch-block.md) now stops that.
 - A revert to an external snapshot after the commit succeeds at the source, though the guest cannot start there. The guest arrives as it was before, and the reverted definition is kept as a file.
 - A change of autostart between the last look and the undefine is lost, since it is a link and not part of the definition's file.
 - A saved image crosses in the attempt, so `prepare` does not copy it ahead, and a failed attempt sends it again.

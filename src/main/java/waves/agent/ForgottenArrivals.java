@@ -5,7 +5,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.hypervisor.Leftovers;
 
-/** At a join, clears up after the moves to this host that a new or restored log does not know. */
+/** At a join, clears up after this host's moves that a new or restored log does not know. */
 record ForgottenArrivals(Leftovers driver, Machinery machinery, WithheldAutostarts leader) {
   private static final Logger LOG = LoggerFactory.getLogger(ForgottenArrivals.class);
 
@@ -13,8 +13,23 @@ record ForgottenArrivals(Leftovers driver, Machinery machinery, WithheldAutostar
     machinery
         .commands()
         .aside(
-            () -> driver.unusedDefinitions().forEach(vm -> clear(vm, true)),
+            () -> {
+              driver.blockedGuests().forEach(this::unblock);
+              driver.unusedDefinitions().forEach(vm -> clear(vm, true));
+            },
             _ -> machinery.later(this::clear));
+  }
+
+  private void unblock(String vm) {
+    machinery
+        .loop()
+        .post((core, _) -> {
+          if (!core.hasAttemptOf(vm)) {
+            machinery
+                .commands()
+                .inOrder(vm, () -> driver.unblock(vm), _ -> machinery.later(() -> unblock(vm)));
+          }
+        });
   }
 
   private void clear(String vm, boolean first) {

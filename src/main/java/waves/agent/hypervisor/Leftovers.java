@@ -17,6 +17,14 @@ public interface Leftovers extends Capability {
    */
   boolean dropUnused(String vm, String runsElsewhereAs) throws IOException;
 
+  /** The VMs that a move from here keeps from being launched, whatever their definitions say. */
+  default Set<String> blockedGuests() throws IOException {
+    return Set.of();
+  }
+
+  /** Ends that for a move which no log will settle. It leaves the definition as it is. */
+  default void unblock(String vm) throws IOException {}
+
   /**
    * For an agent that is told to end. It drops the definitions of copies that can no longer be
    * confirmed, and does not wait for long.

@@ -39,6 +39,7 @@ final class Attachment implements Closeable {
   final HostOffers offers;
   final StateFiles stateFiles;
   final StatePlaces statePlaces;
+  final LaunchBlocks launchBlocks;
   final NvramFiles nvramFiles;
   final KeptDefinitions keptDefinitions;
   final Ownership ownership = new Ownership(this);
@@ -84,6 +85,7 @@ final class Attachment implements Closeable {
     stateFiles = new StateFiles(notes);
     Path lasting = lasting(folder);
     statePlaces = new StatePlaces(AllowedPaths.root(folder));
+    launchBlocks = new LaunchBlocks(notes, statePlaces);
     nvramFiles = new NvramFiles(notes, stateFiles, lasting);
     keptDefinitions = new KeptDefinitions(lasting, folder);
     offers = new HostOffers(AllowedPaths.root(folder).resolve("var/lib/waves-offers"));

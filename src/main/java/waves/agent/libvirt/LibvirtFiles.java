@@ -1,14 +1,17 @@
 package waves.agent.libvirt;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.xml.XmlEscapers;
+import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.UUID;
 import org.w3c.dom.Element;
 import waves.agent.disk.BootFiles;
 
@@ -26,6 +29,18 @@ record LibvirtFiles(Libvirt libvirt) {
 
   /** libvirt allows a folder only one pool, which guests that arrive together would share. */
   private static final Object POOLS = new Object();
+
+  /** libvirt has refused the pool, and so has changed nothing in its folder. */
+  static final class CannotWrite extends IOException {
+    private static final long serialVersionUID = 1;
+
+    CannotWrite(String folder, Refused cause) {
+      super(
+          "libvirt cannot write in %s, for which it needs its storage driver: %s"
+              .formatted(folder, cause.getMessage()),
+          cause);
+    }
+  }
 
   private interface InPool<T> {
     T run(byte[] pool) throws IOException;
@@ -55,6 +70,40 @@ record LibvirtFiles(Libvirt libvirt) {
 
   void makeFolder(Path folder) throws IOException {
     var _ = inPoolOf(folder, pool -> create(pool, folder, "dir"));
+  }
+
+  /**
+   * Unlike {@link #makeFolder}, it has no pool opened on the folder above. That would open each
+   * file there, and so make the daemon drop the lock that it holds on one of them.
+   */
+  void makeOwnFolder(Path folder) throws IOException {
+    callOnPoolAt(folder, Procedure.POOL_BUILD);
+  }
+
+  /** It succeeds if {@link #makeOwnFolder} has not made the folder after all. */
+  void deleteOwnFolder(Path folder) throws IOException {
+    callOnPoolAt(folder, Procedure.POOL_BUILD, Procedure.POOL_DELETE);
+  }
+
+  /** The pool is never started. Its UUID lets a later call take over one that a crash has left. */
+  private void callOnPoolAt(Path folder, Procedure... calls) throws IOException {
+    String path = text(folder);
+    UUID uuid = UUID.nameUUIDFromBytes(path.getBytes(UTF_8));
+    String xml =
+        "<pool type='dir'><name>waves-%1$s</name><uuid>%1$s</uuid><target><path>%2$s</path></target></pool>"
+            .formatted(uuid, escaped(path));
+    byte[] pool;
+    try {
+      pool =
+          libvirt.call(Procedure.POOL_DEFINE, new XdrWriter().string(xml).integer(0)).remaining();
+    } catch (Refused e) {
+      throw new CannotWrite(text(folderOf(folder)), e);
+    }
+    try (Closeable _ = () -> libvirt.call(Procedure.POOL_UNDEFINE, on(pool))) {
+      for (Procedure call : calls) {
+        libvirt.call(call, on(pool).integer(0));
+      }
+    }
   }
 
   /** It succeeds if there is no such file, and also removes an empty folder. */
@@ -141,10 +190,7 @@ record LibvirtFiles(Libvirt libvirt) {
           .call(Procedure.POOL_CREATE, new XdrWriter().string(xml).integer(flags))
           .remaining();
     } catch (Refused e) {
-      throw new IOException(
-          "libvirt cannot write in %s, for which it needs its storage driver: %s"
-              .formatted(path, e.getMessage()),
-          e);
+      throw new CannotWrite(path, e);
     }
   }
 

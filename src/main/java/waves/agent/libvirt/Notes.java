@@ -1,6 +1,7 @@
 package waves.agent.libvirt;
 
 import com.fasterxml.jackson.databind.ObjectReader;
+import com.google.common.collect.ImmutableList;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -49,12 +50,17 @@ final class Notes {
 
   List<DomainNote> all() throws IOException {
     List<DomainNote> notes = new ArrayList<>();
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*." + boot)) {
-      for (Path file : files) {
-        read(file).ifPresent(notes::add);
-      }
+    for (Path file : files(boot)) {
+      read(file).ifPresent(notes::add);
     }
     return notes;
+  }
+
+  /** Each VM's {@linkplain #file file} of that kind. */
+  List<Path> files(String kind) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*." + kind)) {
+      return ImmutableList.copyOf(files);
+    }
   }
 
   synchronized void write(DomainNote note) throws IOException {

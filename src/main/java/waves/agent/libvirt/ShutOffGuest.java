@@ -180,6 +180,7 @@ final class ShutOffGuest implements DomainMover.Moving {
       under.requireAsDescribed(read(custody), true); // A start takes the saved image away.
       throw e;
     }
+    blockLaunches(custody, under.attempt);
     attachment.nvramFiles.expectDeparture(
         custody.domain(), under.attempt, attachment.host(libvirt));
     new ShutOffLabel(under.attempt, Stage.SENT, "", List.of())
@@ -190,6 +191,25 @@ final class ShutOffGuest implements DomainMover.Moving {
     holdImages(under.attempt);
   }
 
+  /**
+   * A saved image's fence is outside the definition already, and a block would fail a restore
+   * before the fence could tell the owner why.
+   */
+  private void blockLaunches(ShutOffCustody custody, long attempt) throws IOException {
+    if (!custody.image().exists()) {
+      attachment.launchBlocks.raise(custody.libvirt(), custody.domain(), attempt);
+    }
+  }
+
+  /** A definition that has replaced the barred one behind the block has never been started. */
+  private void barAgainIfBlocked(ShutOffCustody custody, long attempt) throws IOException {
+    if (!custody.isStarted()
+        && attachment.launchBlocks.stands(custody.domain(), attempt)
+        && !custody.isBarredBy(attempt)) {
+      custody.raise(new Bar(attempt, false));
+    }
+  }
+
   private void holdImages(long attempt) throws IOException {
     List<String> leaving = diskMoves.leaving(vm, attempt);
     if (!leaving.isEmpty()) {
@@ -197,14 +217,28 @@ final class ShutOffGuest implements DomainMover.Moving {
     }
   }
 
-  /** An earlier agent's locks have ended with it. The bar still stands if these cannot be had. */
-  private void holdImagesAgain(ShutOffCustody custody, long attempt) {
+  /**
+   * An earlier agent's locks have ended with it, and a reboot has ended its block. The bar still
+   * stands if these cannot be had.
+   */
+  private void fenceAgain(ShutOffCustody custody, long attempt) {
     try {
-      if (!diskMoves.holds.has(vm) && custody.bar().equals(Optional.of(new Bar(attempt, false)))) {
-        holdImages(attempt);
+      if (!custody.isStarted() && custody.bar().equals(Optional.of(new Bar(attempt, false)))) {
+        blockLaunches(custody, attempt);
+        if (!diskMoves.holds.has(vm)) {
+          holdImages(attempt);
+        }
       }
     } catch (IOException e) {
-      LOG.debug("cannot lock the images of vm={}", vm, e);
+      LOG.warn("only its bar keeps vm={} from starting cause=\"{}\"", vm, e.getMessage());
+    }
+  }
+
+  /** For an attempt that the log has forgotten. The bar stays, for the operator to lift. */
+  void unblock() throws IOException {
+    diskMoves.holds.release(vm);
+    try (Libvirt libvirt = attachment.connect()) {
+      attachment.launchBlocks.lift(libvirt, vm);
     }
   }
 
@@ -289,7 +323,7 @@ final class ShutOffGuest implements DomainMover.Moving {
   public boolean owns(long attempt) throws IOException {
     return ask(
             custody -> {
-              holdImagesAgain(custody, attempt);
+              fenceAgain(custody, attempt);
               return owns(custody, attempt);
             })
         .orElse(false);
@@ -297,12 +331,13 @@ final class ShutOffGuest implements DomainMover.Moving {
 
   /**
    * A source stays the attempt's if its owner defines it anew, and so takes the bar away, as long
-   * as this agent knows that it has not run.
+   * as its block or this agent's watch shows that it has not run.
    */
   private boolean owns(ShutOffCustody custody, long attempt) throws IOException {
     return !custody.isStarted()
         && (custody.isBarredBy(attempt)
             || custody.stage(attempt) == Stage.ORDERED
+            || attachment.launchBlocks.stands(custody.domain(), attempt)
             || (departure instanceof ShutOffDeparture under
                 && under.attempt == attempt
                 && under.domain.uuid().equals(custody.domain().uuid())
@@ -323,6 +358,7 @@ final class ShutOffGuest implements DomainMover.Moving {
           if (custody.stage(attempt) == Stage.WHOLE) {
             landing = Landing.of(attempt, custody.domain(), custody.libvirt());
           }
+          attachment.launchBlocks.lift(custody.libvirt(), vm, attempt);
           custody.lift(attempt);
         });
     if (!defined) {
@@ -338,6 +374,7 @@ final class ShutOffGuest implements DomainMover.Moving {
             throw foreign();
           }
           custody.raise(new Bar(attempt, custody.stage(attempt) == Stage.ORDERED));
+          fenceAgain(custody, attempt);
         });
   }
 
@@ -347,6 +384,7 @@ final class ShutOffGuest implements DomainMover.Moving {
     endStreams(attempt);
     var _ =
         ifDefined(custody -> {
+          barAgainIfBlocked(custody, attempt);
           if (custody.isStarted() || !custody.isBarredBy(attempt)) {
             throw foreign();
           } else if (custody.bar().filter(Bar::arriving).isPresent()) {
@@ -363,6 +401,7 @@ final class ShutOffGuest implements DomainMover.Moving {
   public void forwardEdit(long attempt, LateEdits.Courier courier) throws IOException {
     var _ =
         ifDefined(custody -> {
+          barAgainIfBlocked(custody, attempt);
           if (custody.isStarted() || !custody.isBarredBy(attempt)) {
             return;
           }
@@ -401,11 +440,14 @@ final class ShutOffGuest implements DomainMover.Moving {
               instanceof ShutOffCustody custody
           && libvirt.isStored(custody.domain())) {
         if (ending == Ending.STAYED || ending == Ending.ARRIVED) {
+          attachment.launchBlocks.lift(libvirt, vm, attempt);
           custody.keep(attempt);
         } else {
+          barAgainIfBlocked(custody, attempt);
           custody.drop(attempt, attachment.keptDefinitions::keep);
         }
       }
+      attachment.launchBlocks.lift(libvirt, vm, attempt);
       attachment.statePlaces.syncDefinitions();
       attachment.nvramFiles.settleDeparture(vm, attempt, ending == Ending.LEFT, libvirt);
     }

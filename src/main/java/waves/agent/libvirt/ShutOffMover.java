@@ -180,6 +180,16 @@ final class ShutOffMover extends MovingHost
     return of(vm).dropUnused(runsElsewhereAs);
   }
 
+  @Override
+  public Set<String> blockedGuests() throws IOException {
+    return attachment.launchBlocks.vms();
+  }
+
+  @Override
+  public void unblock(String vm) throws IOException {
+    of(vm).unblock();
+  }
+
   /** The connections are the attachment's, and end with the host's own hypervisor. */
   @Override
   public void close() {}

@@ -121,6 +121,11 @@ record StatePlaces(Path root) {
     return root.resolve("etc/libvirt/qemu");
   }
 
+  /** The folder in which the daemon keeps the status of each domain that has a process. */
+  Path statuses() {
+    return root.resolve(isSession() ? "run/libvirt/qemu/run" : "run/libvirt/qemu");
+  }
+
   /** A daemon that does not run as root keeps everything beside its definitions. */
   private boolean isSession() {
     return Files.isDirectory(definitions().resolve("save"));

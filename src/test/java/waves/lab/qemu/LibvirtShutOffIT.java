@@ -236,6 +236,47 @@ final class LibvirtShutOffIT {
     assertThat(source.guest(vm)).isEmpty();
   }
 
+  /** Its disk is shared, so no lock on an image could do this. */
+  @Test
+  void noDefinitionStartsTheSourceWhileItsAgentIsDownAndTheNextAgentMovesIt() throws IOException {
+    define("");
+    virsh("a", "desc", vm, "--config", "old");
+    String xml = virsh("a", "dumpxml", vm).replace(">old<", ">new<");
+    String own = Files.writeString(root.resolve("own.xml"), xml).toString();
+    begin();
+    stop();
+    hostA.close();
+    try {
+      virsh("a", "define", own);
+      assertBlocked("start", vm);
+      assertBlocked("create", own);
+    } finally {
+      hostA = attach("a");
+      source = ShutOffGuests.moverOf(hostA).orElseThrow();
+    }
+    assertThat(source.owns(vm, attempt)).isTrue();
+    land();
+    assertThat(source.guest(vm)).isEmpty();
+    assertThat(virsh("b", "desc", vm)).contains("new");
+    assertThat(virsh("a", "pool-list", "--all", "--name")).isBlank();
+    virsh("a", "define", own);
+    assertStarts("a");
+  }
+
+  @Test
+  void aNewAgentBlocksTheSourceAgainIfOnlyItsBarIsLeft() throws IOException {
+    define("");
+    Path own = Files.writeString(root.resolve("own.xml"), virsh("a", "dumpxml", vm));
+    begin();
+    stop();
+    source.capability(Leftovers.class).orElseThrow().unblock(vm); // As a reboot does.
+    restartAgents();
+    assertThat(source.owns(vm, attempt)).isTrue();
+    assertBlocked("create", own.toString());
+    abort();
+    assertStarts("a");
+  }
+
   /** checks/shut-off-guests makes an edit while a living agent has such a folder in place. */
   @Test
   void theFolderThatRefusesEditsBeforeAnUndefineDoesNotOutlastItsAgent() throws IOException {
@@ -386,6 +427,10 @@ final class LibvirtShutOffIT {
         .filteredOn(guest -> guest.vm().equals(vm))
         .singleElement()
         .satisfies(guest -> assertThat(guest.obstacle()).contains("virsh detach-disk VM sdzzz"));
+    Leftovers atSource = source.capability(Leftovers.class).orElseThrow();
+    assertThat(atSource.blockedGuests()).contains(vm);
+    atSource.unblock(vm);
+    assertBarred("a");
     virsh("a", "detach-disk", vm, "sdzzz", "--config");
     assertStarts("a");
   }
@@ -465,6 +510,12 @@ final class LibvirtShutOffIT {
     assertThatIOException()
         .isThrownBy(() -> virsh(host, "start", vm))
         .withMessageContaining("in attempt " + attempt);
+  }
+
+  private void assertBlocked(String... command) {
+    assertThatIOException()
+        .isThrownBy(() -> virsh("a", command))
+        .withMessageContaining(vm + ".xml.new': Is a directory");
   }
 
   private void assertStarts(String host) throws IOException {
