@@ -289,13 +289,14 @@ class CephSoak(Soak):
         return bool(self.notes(host, f"seed-{guest.name}-*.pulse"))
 
     def read_set_aside(self, host: str, guest: Guest) -> list[bytes]:
-        """It restores each image as the manual says, and puts it back."""
+        """It restores each image as the manual says, and puts it back with the expiry by which its agent knows it."""
         ceph, disks = self.hosts.ceph[host], []
-        ids = {image["name"]: image["id"] for image in ceph.ask("rbd", "trash", "ls", POOL)}
+        entries = {image["name"]: image for image in ceph.ask("rbd", "trash", "ls", "--long", POOL)}
         for name in self.hosts.names(guest.name):
-            ceph.run("rbd", "trash", "restore", f"{POOL}/{ids[name]}")
+            expiry = time.mktime(time.strptime(entries[name]["status"], "protected until %a %b %d %H:%M:%S %Y"))
+            ceph.run("rbd", "trash", "restore", f"{POOL}/{entries[name]['id']}")
             disks.append(self.hosts.export(host, name))
-            ceph.run("rbd", "trash", "mv", f"{POOL}/{name}")
+            ceph.run("rbd", "trash", "mv", time.strftime("--expires-at=%F %T", time.gmtime(expiry)), f"{POOL}/{name}")
         return disks
 
     def read_live(self, host: str, guest: Guest) -> list[bytes]:

@@ -145,6 +145,7 @@ final class GuestEffects {
     commands.aside(
         () -> {
           if (servers.isOutdated(moving)
+              || hypervisor.capability(DiskMoves.class).filter(DiskMoves::hasNews).isPresent()
               || forwards.isOutdated()
               || !shutOffNames().equals(listedShutOff)
               || !ceph.machines().equals(listedCephMachines)
@@ -199,7 +200,7 @@ final class GuestEffects {
         movableDisks.put(guest.getVm(), moves.movableDisks(guest.getVm()));
       }
     } catch (IOException e) {
-      LOG.debug("cannot list the movable disks vm={}", guest.getVm(), e);
+      LOG.info("cannot list the movable disks vm={} cause=\"{}\"", guest.getVm(), e.toString());
       if (!movableDisks.containsKey(guest.getVm())) {
         return guest.toBuilder().setDisksUnknown(true).build();
       }

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 
 /**
  * How a guest's disk reaches its Ceph cluster. The agent logs in the same way, so it needs no key
@@ -32,12 +31,21 @@ public record CephLogin(List<String> monitors, String config, String user, Strin
   public static final class Failure extends IOException {
     private static final long serialVersionUID = 1;
 
-    private Failure(String message) {
+    /** The program's last line, which is empty if it said nothing. */
+    private final String lastWords;
+
+    private Failure(String message, String lastWords) {
       super(message);
+      this.lastWords = lastWords;
     }
 
-    boolean says(String words) {
-      return String.valueOf(getMessage()).contains(words);
+    /** Whether it ended with this errno, which follows any name that its last line quotes. */
+    boolean isError(int errno) {
+      return lastWords.matches(".*: \\(%d\\) [^:]*".formatted(errno));
+    }
+
+    boolean beginsWith(String words) {
+      return lastWords.startsWith(words);
     }
   }
 
@@ -52,13 +60,14 @@ public record CephLogin(List<String> monitors, String config, String user, Strin
       byte[] output = process.getInputStream().readAllBytes();
       int status = process.onExit().join().exitValue();
       if (status != 0) {
+        List<String> lines = status == KILLED ? List.of() : messages(errors);
         String said =
             status == KILLED
                 ? "the cluster did not answer in %d s".formatted(limit.toSeconds())
-                : messages(errors);
+                : String.join("; ", lines);
         throw new Failure(
-            "`%s %s` failed for %s: %s"
-                .formatted(program, String.join(" ", arguments), this, said));
+            "`%s %s` failed for %s: %s".formatted(program, String.join(" ", arguments), this, said),
+            lines.isEmpty() ? "" : lines.getLast());
       }
       return output;
     } finally {
@@ -66,12 +75,13 @@ public record CephLogin(List<String> monitors, String config, String user, Strin
     }
   }
 
-  /** Ceph's programs also print their log there, whose lines begin with a date. */
-  private static String messages(Path errors) throws IOException {
-    return Files.readAllLines(errors, StandardCharsets.ISO_8859_1).stream()
+  /** A program logs there until it has read its options, in lines that begin with a date. */
+  private static List<String> messages(Path errors) throws IOException {
+    return new String(Files.readAllBytes(errors), StandardCharsets.UTF_8)
+        .lines()
         .filter(line -> !line.isBlank() && !line.matches("\\d{4}-\\d\\d-\\d\\dT.*"))
-        .map(line -> line.replaceFirst("\\d{4}-\\d\\d-\\d\\dT.*", "").strip())
-        .collect(Collectors.joining("; "));
+        .map(String::strip)
+        .toList();
   }
 
   /**
@@ -91,6 +101,8 @@ public record CephLogin(List<String> monitors, String config, String user, Strin
       throws IOException {
     List<String> command = new ArrayList<>(prefix);
     command.addAll(List.of(program, "--conf=" + configFile(), "--log-file=", "--admin-socket="));
+    // Other threads would log into the middle of the program's own messages.
+    command.addAll(List.of("--log-to-stderr=false", "--err-to-stderr=false"));
     if (!monitors.isEmpty()) {
       command.add("--mon-host=" + String.join(",", monitors));
     }

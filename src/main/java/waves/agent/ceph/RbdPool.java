@@ -2,6 +2,7 @@ package waves.agent.ceph;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -25,15 +26,17 @@ import waves.site.Json;
  * Asks about one pool's images, and changes them, through Ceph's own {@code rbd} and {@code ceph}.
  */
 public record RbdPool(PoolSettings settings, Keys keys) {
-  private static final Duration LIMIT = Duration.ofSeconds(30);
+  static final Duration LIMIT = Duration.ofSeconds(30);
 
   /** For commands that visit each object of an image. */
   private static final Duration LONG_LIMIT = Duration.ofMinutes(30);
 
-  /**
-   * {@code rbd trash purge} leaves an image until it expires, and only an operator deletes ours.
-   */
-  private static final String NEVER = "2100-01-01 00:00:00";
+  private static final int EPERM = 1;
+  private static final int ENOENT = 2;
+  private static final int EEXIST = 17;
+
+  private static final DateTimeFormatter EXPIRY =
+      DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm:ss").withZone(ZoneOffset.UTC);
 
   private static final DateTimeFormatter CTIME =
       DateTimeFormatter.ofPattern("EEE MMM ppd HH:mm:ss yyyy", Locale.US);
@@ -53,13 +56,16 @@ public record RbdPool(PoolSettings settings, Keys keys) {
   public record Info(
       String id,
       long sizeBytes,
+      long objectBytes,
       int snapshots,
       Instant modified,
       String parent,
       boolean hasObjectMap) {}
 
-  /** {@code freeBytes} allows for replication, the cluster's full ratio and the pool's quota. */
-  public record Space(long sizeBytes, long freeBytes) {}
+  /** Ceph's programs are run in UTC. */
+  static Instant parseTime(String printed) {
+    return LocalDateTime.parse(printed, CTIME).toInstant(ZoneOffset.UTC);
+  }
 
   public CephLogin login() throws IOException {
     String key = settings.secret().isEmpty() ? "" : keys.of(settings.secret());
@@ -77,10 +83,10 @@ public record RbdPool(PoolSettings settings, Keys keys) {
         new Info(
             header.path("id").asText(),
             header.path("size").asLong(),
+            header.path("object_size").asLong(),
             header.path("snapshot_count").asInt(),
             header.has("modify_timestamp")
-                ? LocalDateTime.parse(header.path("modify_timestamp").asText(), CTIME)
-                    .toInstant(ZoneOffset.UTC)
+                ? parseTime(header.path("modify_timestamp").asText())
                 : Instant.EPOCH,
             parent.isObject()
                 ? "%s/%s@%s"
@@ -149,7 +155,7 @@ public record RbdPool(PoolSettings settings, Keys keys) {
       run(LIMIT, "info", snapshot);
       return true;
     } catch (CephLogin.Failure failure) {
-      if (failure.says("(2) ")) {
+      if (failure.isError(ENOENT)) {
         return false;
       }
       throw failure;
@@ -164,38 +170,49 @@ public record RbdPool(PoolSettings settings, Keys keys) {
       rados("rm", "waves-no-such-object");
       return true;
     } catch (CephLogin.Failure failure) {
-      if (failure.says("(1) ") || failure.says("(2) ")) {
-        return failure.says("(2) ");
+      if (failure.isError(EPERM) || failure.isError(ENOENT)) {
+        return failure.isError(ENOENT);
       }
       throw failure;
     }
   }
 
-  public Space space() throws IOException {
+  public PoolSpace space() throws IOException {
     String name = settings.pool().replaceFirst("/.*", "");
-    JsonNode all =
-        Json.MAPPER.readTree(login().run("ceph", List.of("--format=json", "df", "detail"), LIMIT));
-    for (JsonNode pool : all.path("pools")) {
-      if (pool.path("name").asText().equals(name) && all.at("/stats/total_bytes").asLong() > 0) {
-        long usedBytes = pool.at("/stats/stored").asLong();
-        long quotaBytes = pool.at("/stats/quota_bytes").asLong();
-        long sizeBytes = usedBytes + pool.at("/stats/max_avail").asLong();
-        sizeBytes = quotaBytes > 0 ? Math.min(quotaBytes, sizeBytes) : sizeBytes;
-        return new Space(sizeBytes, Math.max(0, sizeBytes - usedBytes));
-      }
-    }
-    throw new IOException(
-        "`ceph df` gives no figures for the pool %s: check its name, and that a ceph-mgr runs"
-            .formatted(name));
+    Map<String, String> defaults =
+        ask(LIMIT, "config pool list", name)
+            .valueStream()
+            .collect(
+                Collectors.toMap(
+                    each -> each.path("name").asText(), each -> each.path("value").asText()));
+    CephLogin login = login();
+    return PoolSpace.read(
+        words ->
+            Json.MAPPER.readTree(login.run("ceph", Lists.asList("--format=json", words), LIMIT)),
+        name,
+        defaults.getOrDefault("rbd_default_data_pool", ""),
+        1L << Integer.parseInt(defaults.getOrDefault("rbd_default_order", "22")));
   }
 
-  /** By their ids, the names that the images in the pool's trash had. */
-  public Map<String, String> trash() throws IOException {
-    return ask(LIMIT, "trash ls", settings.pool())
+  /** The images in the pool's trash, by their ids. */
+  public Map<String, TrashEntry> trash() throws IOException {
+    return ask(LIMIT, "trash ls --long", settings.pool())
         .valueStream()
-        .collect(
-            Collectors.toMap(
-                entry -> entry.path("id").asText(), entry -> entry.path("name").asText()));
+        .collect(Collectors.toMap(entry -> entry.path("id").asText(), TrashEntry::of));
+  }
+
+  /**
+   * Creates the object that lists the trash. Ceph removes an image by way of the trash, and could
+   * not create that object once the pool is full.
+   */
+  public void prepareTrash() throws IOException {
+    try {
+      rados("create", "rbd_trash");
+    } catch (CephLogin.Failure failure) {
+      if (!failure.isError(EEXIST)) {
+        throw failure;
+      }
+    }
   }
 
   /** Like {@link #clone} and {@link #rename}, it never replaces an image. */
@@ -229,8 +246,10 @@ public record RbdPool(PoolSettings settings, Keys keys) {
     run(LONG_LIMIT, "rm --no-progress", spec(image));
   }
 
-  public void moveToTrash(String image) throws IOException {
-    login().run("rbd", List.of("trash", "mv", "--expires-at=" + NEVER, "--", spec(image)), LIMIT);
+  /** {@link TrashEntry} explains the mark. */
+  public void moveToTrash(String image, long mark) throws IOException {
+    String expiry = "--expires-at=" + EXPIRY.format(TrashEntry.expiryOf(mark));
+    login().run("rbd", List.of("trash", "mv", expiry, "--", spec(image)), LIMIT);
   }
 
   /** Ceph refuses this for an image that has a watcher or a snapshot. */
@@ -247,7 +266,7 @@ public record RbdPool(PoolSettings settings, Keys keys) {
       return Optional.of(ask(LIMIT, command, spec(image)));
     } catch (CephLogin.Failure failure) {
       // A missing pool or keyring gives the same exit status.
-      if (failure.says("error opening image %s: (2) ".formatted(image))) {
+      if (failure.beginsWith("rbd: error opening image ") && failure.isError(ENOENT)) {
         return Optional.empty();
       }
       throw failure;

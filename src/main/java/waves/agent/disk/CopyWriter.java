@@ -39,6 +39,12 @@ interface CopyWriter {
   /** Ends it before it can write what it still holds. */
   void kill();
 
+  /**
+   * The stream has ended, and {@link #close} follows once the call that is under way has returned.
+   * Any thread may say so, and it does not wait.
+   */
+  default void expectClose() {}
+
   /** What was not flushed may be lost. It returns once nothing more can be written. */
   void close();
 }

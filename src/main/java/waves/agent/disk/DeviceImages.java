@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -358,7 +359,22 @@ final class DeviceImages implements ServedImages {
   @Override
   public void setAside(String image, String aside) throws IOException {
     Status device = status(image);
+    forgetEarlierStays(deviceOf(image));
     note(aside, new Note("", device.lengthBytes(), deviceOf(image), device.identity(), false));
+  }
+
+  /**
+   * A device that is set aside again has been in use since, perhaps by another VM. An earlier note
+   * would let that VM's data be released under the first one's name.
+   */
+  private void forgetEarlierStays(String path) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(maker.make(), "aside-*" + NOTE)) {
+      for (Path file : files) {
+        if (Folders.read(file, Note.class).filter(note -> note.path.equals(path)).isPresent()) {
+          Files.delete(file);
+        }
+      }
+    }
   }
 
   @Override

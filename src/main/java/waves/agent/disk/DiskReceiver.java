@@ -417,6 +417,7 @@ final class DiskReceiver implements Inflow {
   @Override
   public void close() {
     open = false;
+    copies.forEach(copy -> copy.server.expectClose());
     flushes.add(new Flush(null));
     if (memory instanceof WritableByteChannel channel) {
       SecureSocket.closeQuietly(channel);

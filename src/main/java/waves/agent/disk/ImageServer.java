@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +23,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +44,16 @@ final class ImageServer implements CopyWriter {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final int GATHERED_BYTES = 1 << 20;
 
+  /** See {@link #killedIfStuck}. */
+  static final Duration CLOSES_WITHIN = Duration.ofSeconds(15);
+
+  private static final Duration ADMISSION_POLL = Duration.ofMillis(200);
+
+  /** Says whether the storage has room for a write now. It throws if waiting would not help. */
+  interface Admission {
+    boolean admits(Extent range) throws IOException;
+  }
+
   /** For all but flushes. */
   private final Nbd writer;
 
@@ -56,6 +69,9 @@ final class ImageServer implements CopyWriter {
   private ByteBuffer gathered = ByteBuffer.allocate(0);
 
   private long gatheredFrom;
+  private Admission admission = _ -> true;
+  private volatile boolean isKilledIfStuck;
+  private volatile boolean isClosing;
 
   /** {@code image} is the arguments that tell {@code qemu-nbd} what to open. */
   ImageServer(List<String> image, String label) throws IOException {
@@ -77,6 +93,16 @@ final class ImageServer implements CopyWriter {
       command.addAll(image);
       Process started = start(command.toArray(String[]::new));
       process = started;
+      // It listens before it has opened its image, so a connection can wait for as long as that
+      // does.
+      var isUp = new CompletableFuture<Boolean>();
+      var _ =
+          isUp.completeOnTimeout(false, PATIENCE.toSeconds(), TimeUnit.SECONDS)
+              .thenAccept(inTime -> {
+                if (!inTime) {
+                  started.toHandle().destroyForcibly();
+                }
+              });
       var first = new AtomicReference<Nbd>();
       Polling.await(
           PATIENCE,
@@ -93,6 +119,7 @@ final class ImageServer implements CopyWriter {
               return false;
             }
           });
+      isUp.complete(true);
       writer = requireNonNull(first.get());
       connections.add(writer);
       while (connections.size() < clients) {
@@ -107,6 +134,30 @@ final class ImageServer implements CopyWriter {
   ImageServer gatheringWrites() {
     gathered = ByteBuffer.allocate(GATHERED_BYTES);
     return this;
+  }
+
+  /**
+   * For a client of Ceph, which waits for its writes before it ends, and so for ever in a full pool
+   * or a dead cluster. Its image could not be removed meanwhile. A server that has not ended {@link
+   * #CLOSES_WITHIN} after it was told to is killed.
+   */
+  ImageServer killedIfStuck() {
+    isKilledIfStuck = true;
+    return this;
+  }
+
+  ImageServer admittedBy(Admission check) {
+    admission = check;
+    return this;
+  }
+
+  private void awaitAdmission(Extent range) throws IOException {
+    while (!admission.admits(range)) {
+      if (isClosing) {
+        throw new ClosedChannelException();
+      }
+      Polling.sleep(ADMISSION_POLL);
+    }
   }
 
   /**
@@ -230,6 +281,7 @@ final class ImageServer implements CopyWriter {
 
   @Override
   public void write(long offset, ByteBuffer piece) throws IOException {
+    awaitAdmission(new Extent(offset, piece.remaining()));
     if (offset != gatheredFrom + gathered.position() || piece.remaining() > gathered.remaining()) {
       writeGathered();
       gatheredFrom = offset;
@@ -256,6 +308,7 @@ final class ImageServer implements CopyWriter {
     for (long at = range.offset(); at < range.end(); ) {
       Nbd.Status stretch = writer.status(at, range.end());
       for (Extent data : stretch.marked()) {
+        awaitAdmission(data); // A clone makes objects of its own for zeros too.
         beforeWrite.run();
         writer.writeZeroes(data);
       }
@@ -324,7 +377,17 @@ final class ImageServer implements CopyWriter {
   }
 
   @Override
+  public void expectClose() {
+    isClosing = true;
+    if (isKilledIfStuck) {
+      CompletableFuture.delayedExecutor(CLOSES_WITHIN.toSeconds(), TimeUnit.SECONDS)
+          .execute(process.toHandle()::destroyForcibly);
+    }
+  }
+
+  @Override
   public void close() {
+    expectClose();
     connections.forEach(Nbd::close);
     process.destroy();
     process.onExit().join();

@@ -1,6 +1,9 @@
 package waves.agent.disk;
 
+import com.google.common.base.Ticker;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.time.Duration;
@@ -8,7 +11,9 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import waves.agent.ceph.PoolSpace;
 import waves.agent.ceph.RbdPool;
+import waves.agent.ceph.TrashEntry;
 import waves.agent.disk.ServedImages.Survey;
 import waves.agent.disk.ServedImages.User;
 
@@ -18,6 +23,11 @@ import waves.agent.disk.ServedImages.User;
  */
 final class PoolWatch {
   private static final Duration RECENT = Duration.ofSeconds(10);
+
+  private static final Duration OBSTACLE_KEPT = Duration.ofSeconds(3);
+
+  /** Longer than between two routine listings. */
+  private static final Duration LISTED_FOR = Duration.ofSeconds(45);
 
   /**
    * Every host asks about every pool and about each of its seeds, for days while those are idle.
@@ -46,9 +56,17 @@ final class PoolWatch {
 
   private record Use(String image, User user) {}
 
+  private record DatedSpace(PoolSpace space, long askedAtNs) {}
+
+  final PoolRoom room = new PoolRoom(this::recentFigures, Ticker.systemTicker());
+
+  /** The obstacle that each disk was last listed with, which is empty for most. */
+  private final Map<Use, String> listed =
+      CacheBuilder.newBuilder().expireAfterWrite(LISTED_FOR).<Use, String>build().asMap();
+
   private final RbdPool pool;
-  private final Remembered<String, RbdPool.Space> space;
-  private final Remembered<String, Map<String, String>> trash;
+  private final Remembered<String, DatedSpace> space;
+  private final Remembered<String, Map<String, TrashEntry>> trash;
   private final Remembered<String, Long> dataBytes;
   private final Remembered<Use, String> obstacles;
   private final Remembered<String, Optional<RbdPool.Info>> headers;
@@ -59,7 +77,11 @@ final class PoolWatch {
 
   PoolWatch(RbdPool pool) {
     this.pool = pool;
-    space = new Remembered<>(_ -> pool.space());
+    space =
+        new Remembered<>(_ -> {
+          long askedAtNs = System.nanoTime();
+          return new DatedSpace(pool.space(), askedAtNs);
+        });
     trash = new Remembered<>(_ -> pool.trash());
     dataBytes = new Remembered<>(pool::dataBytes);
     obstacles = new Remembered<>(this::obstacle);
@@ -70,17 +92,18 @@ final class PoolWatch {
     mayWrite = new Remembered<>(_ -> pool.mayWrite());
   }
 
-  RbdPool.Space space() throws IOException {
-    return Workers.await(
-        space.get("", space.get("", IDLE_KEPT).isCompletedExceptionally() ? RECENT : IDLE_KEPT));
+  PoolSpace space() throws IOException {
+    Duration kept = space.get("", IDLE_KEPT).isCompletedExceptionally() ? RECENT : IDLE_KEPT;
+    return Workers.await(space.get("", kept)).space;
   }
 
   /** For while copies fill the pool. */
-  RbdPool.Space recentSpace() throws IOException {
-    return Workers.await(space.get("", RECENT));
+  PoolRoom.Figures recentFigures() throws IOException {
+    DatedSpace last = Workers.await(space.get("", RECENT));
+    return new PoolRoom.Figures(last.space.usableBytes(), last.askedAtNs);
   }
 
-  Map<String, String> trash() throws IOException {
+  Map<String, TrashEntry> trash() throws IOException {
     return Workers.await(trash.get("", RECENT));
   }
 
@@ -116,7 +139,25 @@ final class PoolWatch {
       var _ = obstacles.get(use, RECENT);
       var _ = dataBytes.get(image, bytes.isCompletedExceptionally() ? RECENT : SURVEY_KEPT);
     }
+    listed.put(use, obstacle);
     return new Survey(dataBytes.getOr(image, SURVEY_KEPT, PATIENCE, Long.MAX_VALUE), obstacle);
+  }
+
+  /**
+   * Whether an obstacle has come or gone since it was listed. It does not wait. It also asks about
+   * the obstacle that has gone unchecked for longest, so an operator who removes one is soon heard,
+   * and a host with hundreds starts only one more program.
+   */
+  boolean hasNews() {
+    Maps.filterValues(listed, obstacle -> !obstacle.isEmpty()).keySet().stream()
+        .map(use -> Map.entry(use, obstacles.ageOf(use)))
+        .max(Map.Entry.comparingByValue())
+        .ifPresent(oldest -> {
+          var _ = obstacles.get(oldest.getKey(), OBSTACLE_KEPT);
+        });
+    return listed.entrySet().stream()
+        .anyMatch(each ->
+            obstacles.peek(each.getKey()).filter(now -> !now.equals(each.getValue())).isPresent());
   }
 
   String obstacleNow(String image, User user) throws IOException {

@@ -249,6 +249,11 @@ public final class QemuDiskMoves implements DiskMoves {
     return disks;
   }
 
+  @Override
+  public boolean hasNews() {
+    return folders.pools().values().stream().anyMatch(RbdImages::hasNews);
+  }
+
   /** Lets a survey name the clones whose destination lacks their parent. */
   private GuestDisk withParent(GuestDisk disk) throws IOException {
     if (!(folders.pools().get(disk.getStore()) instanceof RbdImages own

@@ -17,7 +17,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.ceph.CephLogin;
 import waves.agent.ceph.PoolSettings;
+import waves.agent.ceph.PoolSpace;
 import waves.agent.ceph.RbdPool;
+import waves.agent.ceph.TrashEntry;
 import waves.agent.qemu.Polling;
 import waves.agent.storage.Disk;
 import waves.control.proto.DiskFolder;
@@ -41,15 +43,13 @@ final class RbdImages implements ServedImages {
   /** Ceph drops the watch of a client that was killed after 30 s. */
   private static final Duration WATCH_LAPSES = Duration.ofSeconds(40);
 
-  /** A full pool stalls every guest's writes, and Ceph's figures lag, so copies stop well short. */
-  private static final double SPARE_SHARE = 0.05;
-
   /**
    * What this host has noted of a copy, before it is made, or of an image, before it goes to the
    * trash.
    *
    * @param place the name that it was last published under, or empty
-   * @param identity the copy's, which tells it from another image of that name
+   * @param identity the copy's, which tells it from another image of that name. For an image in the
+   *     trash, it is the {@linkplain TrashEntry mark} of that stay
    */
   private record Note(String place, long identity) {}
 
@@ -135,18 +135,28 @@ final class RbdImages implements ServedImages {
   @Override
   public Optional<Status> find(String image) throws IOException {
     if (image.contains(IN_TRASH)) {
-      if (!Folders.exists(fileOf(image, NOTE))) { // Another attempt may have put it there.
-        return Optional.empty();
-      }
-      Map<String, String> trash = remembers ? watch.trash() : pool.trash();
+      boolean isThere = isStillInTrash(image, remembers ? watch::trash : pool::trash);
       return Optional.of(new Status(identity(trashId(image)), UNKNOWN, UNKNOWN, Long.MAX_VALUE))
-          .filter(_ -> trash.containsKey(trashId(image)));
+          .filter(_ -> isThere);
     }
     return info(presentName(image))
         .map(header -> {
           FileTime modified = FileTime.from(header.modified());
           return new Status(identity(header.id()), modified, modified, header.sizeBytes());
         });
+  }
+
+  /** False once it has been restored, even if somebody has put it in the trash again since. */
+  private boolean isStillInTrash(String aside, Workers.Call<Map<String, TrashEntry>> trash)
+      throws IOException {
+    try {
+      return noteOf(aside).orElse(null) instanceof Note note
+          && trash.run().get(trashId(aside)) instanceof TrashEntry entry
+          && entry.isStay(
+              note.identity, Files.getLastModifiedTime(fileOf(aside, NOTE)).toInstant());
+    } catch (NoSuchFileException deletedMeanwhile) {
+      return false;
+    }
   }
 
   private Optional<RbdPool.Info> info(String name) throws IOException {
@@ -218,20 +228,21 @@ final class RbdImages implements ServedImages {
 
   @Override
   public DiskFolder.Builder space() throws IOException {
-    RbdPool.Space space = watch.space();
+    PoolSpace space = watch.space();
     return DiskFolder.newBuilder()
         .setSizeBytes(space.sizeBytes())
-        .setFreeBytes(Math.max(0, usableBytes(space)))
+        .setFreeBytes(Math.max(0, space.usableBytes()))
         .setUnwritable(watch.mayWrite() ? "" : prefix);
-  }
-
-  private static long usableBytes(RbdPool.Space space) {
-    return space.freeBytes() - (long) (SPARE_SHARE * space.sizeBytes());
   }
 
   @Override
   public Room room() {
-    return () -> usableBytes(watch.recentSpace()) >= 0;
+    return () -> watch.recentFigures().usableBytes() >= 0;
+  }
+
+  /** See {@link PoolWatch#hasNews}. */
+  boolean hasNews() {
+    return watch.hasNews();
   }
 
   @Override
@@ -271,6 +282,7 @@ final class RbdImages implements ServedImages {
   public void create(SeedNote.Image copy, OfferedDisk original, int group) throws IOException {
     String name = nameOf(copy.file());
     note(copy.file(), new Note("", 0));
+    pool.prepareTrash();
     remove(name);
     String parent = original.getRbdParent();
     try {
@@ -341,8 +353,14 @@ final class RbdImages implements ServedImages {
       throw new IOException("another program has %s open".formatted(label));
     }
     pool.breakLocks(name);
+    long objectBytes =
+        watch.info(name).orElseThrow(() -> new NoSuchFileException(copy.file())).objectBytes();
+    String hidden = nameOf(copy.file());
     try (var options = new RbdOptions(pool, name)) {
-      return new ImageServer(options.forServer(), label).gatheringWrites();
+      return new ImageServer(options.forServer(), label)
+          .gatheringWrites()
+          .killedIfStuck()
+          .admittedBy(range -> watch.room.admits(hidden, objectBytes, range));
     }
   }
 
@@ -440,8 +458,9 @@ final class RbdImages implements ServedImages {
   /** The image keeps its name in the trash, and has it again once it is restored. */
   @Override
   public void setAside(String image, String aside) throws IOException {
-    note(aside, new Note("", 0));
-    pool.moveToTrash(nameOf(image));
+    long mark = TrashEntry.markFor(seedPrefix + aside);
+    note(aside, new Note("", mark));
+    pool.moveToTrash(nameOf(image), mark);
   }
 
   @Override
@@ -453,7 +472,7 @@ final class RbdImages implements ServedImages {
   @Override
   public void delete(String image) throws IOException {
     if (image.contains(IN_TRASH)) {
-      if (exists(image)) {
+      if (isStillInTrash(image, pool::trash)) {
         pool.removeFromTrash(trashId(image));
       }
       Files.deleteIfExists(fileOf(image, NOTE));
@@ -477,5 +496,6 @@ final class RbdImages implements ServedImages {
     if (pool.info(name).isPresent()) {
       pool.remove(name);
     }
+    watch.room.forget(name);
   }
 }

@@ -5,7 +5,9 @@ import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -54,8 +56,17 @@ final class Remembered<K, V> {
         .join();
   }
 
-  private synchronized Duration ageOf(K key) {
+  /** How long ago it last began to ask. */
+  synchronized Duration ageOf(K key) {
     return answers.get(key) instanceof Answers<V> known ? known.age.elapsed() : Duration.ZERO;
+  }
+
+  /** Like {@link #get}, but it never asks or waits. It is empty for a failure too. */
+  synchronized Optional<V> peek(K key) {
+    return Optional.ofNullable(answers.get(key))
+        .map(Answers::latest)
+        .filter(answer -> answer.state() == Future.State.SUCCESS)
+        .map(CompletableFuture::resultNow);
   }
 
   /** Asks now, as after a change, and waits for that answer. */

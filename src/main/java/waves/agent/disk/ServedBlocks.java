@@ -36,7 +36,7 @@ final class ServedBlocks implements Blocks {
   ServedBlocks(List<String> image, String label, Closeable afterwards) throws IOException {
     List<String> arguments = new ArrayList<>(List.of("--read-only"));
     arguments.addAll(image);
-    server = new ImageServer(arguments, label, CONNECTIONS);
+    server = new ImageServer(arguments, label, CONNECTIONS).killedIfStuck();
     idle.addAll(server.connections);
     sizeBytes = server.connections.getFirst().sizeBytes();
     this.afterwards = afterwards;

@@ -81,6 +81,14 @@ public interface DiskMoves extends Capability {
   List<GuestDisk> movableDisks(String vm) throws IOException;
 
   /**
+   * Whether {@link #movableDisks} would now give another obstacle than it last did. It is asked
+   * every few seconds, and does not block.
+   */
+  default boolean hasNews() {
+    return false;
+  }
+
+  /**
    * By the disk's name, how many bytes a running guest has written since it started. It must not
    * touch the storage, which may be stalled.
    */

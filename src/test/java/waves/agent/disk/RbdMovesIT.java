@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 import static waves.agent.disk.DiskPair.VM;
 
+import com.google.common.collect.Iterables;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,9 +25,11 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.agent.ceph.PoolSettings;
 import waves.agent.ceph.RbdImage;
 import waves.agent.ceph.RbdPool;
+import waves.agent.ceph.TrashEntry;
 import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.References;
@@ -111,7 +114,7 @@ final class RbdMovesIT {
     SetAside old = setAside(pair.source, "from").getFirst();
     assertThat(old.getKept()).isFalse();
     ceph.run("rbd trash purge " + from.settings().pool());
-    assertThat(from.trash()).containsValue("web");
+    assertThat(from.trash().values()).extracting(TrashEntry::name).containsExactly("web");
     pair.source.deleteSetAside(
         DeleteDisks.newBuilder().setVm(VM).setAttempt(1).setPath(old.getPath()).build());
     assertThat(from.trash()).isEmpty();
@@ -375,6 +378,68 @@ final class RbdMovesIT {
     assertWhole();
     assertThat(names(from)).isEqualTo("web");
     assertThat(setAside(pair.source, "from")).isEmpty();
+  }
+
+  @Test
+  void anImageThatWasRestoredIsNoLongerTheSpareOfItsFirstMove() throws IOException {
+    shutOffOnImage();
+    pair.seed();
+    pair.copy(1);
+    land(1);
+    String id = from.settings().pool() + "/" + Iterables.getOnlyElement(from.trash().keySet());
+    DeleteDisks first = DeleteDisks.newBuilder().setVm(VM).setAttempt(1).build();
+
+    ceph.run("rbd trash restore " + id);
+    ceph.run("rbd trash mv %s/web".formatted(from.settings().pool()));
+    pair.source.deleteSetAside(first);
+    assertThat(from.trash()).as("what the operator has put in the trash").hasSize(1);
+
+    ceph.run("rbd trash restore " + id);
+    to.remove("web");
+    pair.seed();
+    pair.copy(2);
+    pair.restartAgents();
+    land(2);
+    assertThat(setAside(pair.source, "from")).singleElement().matches(SetAside::getKept);
+    pair.source.deleteSetAside(first);
+    assertThat(from.trash()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"db-2026-11-05T0300", "copy: (2) of db"})
+  void anImageIsFoundMissingWhateverItsName(String name) throws IOException {
+    assertThat(to.info(name)).isEmpty();
+    assertThat(to.hasSnapshot("%s/%s@ready".formatted(to.settings().pool(), name))).isFalse();
+    to.create(name, MIB);
+    assertThat(to.info(name)).isPresent();
+  }
+
+  @Test
+  void anObstacleThatHasGoneIsNewsWithNoFurtherListing() throws IOException {
+    bootOnImage();
+    ceph.run("rbd snap create %s/web@backup".formatted(from.settings().pool()));
+    await().atMost(Duration.ofMinutes(1)).until(() -> !disk().getObstacle().isEmpty());
+    assertThat(pair.source.hasNews()).isFalse();
+
+    ceph.run("rbd snap purge --no-progress %s/web".formatted(from.settings().pool()));
+
+    await().atMost(Duration.ofSeconds(40)).until(pair.source::hasNews);
+    assertThat(disk().getObstacle()).isEmpty();
+    assertThat(pair.source.hasNews()).isFalse();
+  }
+
+  /** A client waits in the same way in a full pool, and there it keeps its seed from going. */
+  @Test
+  void aServerThatCannotCloseItsCopyIsKilled() throws IOException {
+    shutOffOnImage();
+    var seeded =
+        Workers.begin(() -> {
+          pair.stream(DiskMoves.NO_ATTEMPT, () -> ceph.signalOsd("STOP"));
+          return true;
+        });
+    try (Closeable _ = () -> ceph.signalOsd("CONT")) {
+      assertThat(seeded).succeedsWithin(Duration.ofMinutes(2));
+    }
   }
 
   private static ImageServer serve(RbdPool pool, String image) throws IOException {
