@@ -38,6 +38,7 @@ final class Attachment implements Closeable {
   final Notes notes;
   final HostOffers offers;
   final StateFiles stateFiles;
+  final DomainImages images;
   final StatePlaces statePlaces;
   final LaunchBlocks launchBlocks;
   final NvramFiles nvramFiles;
@@ -83,6 +84,7 @@ final class Attachment implements Closeable {
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
     notes = new Notes(Files.createDirectories(folder.resolve("notes"), ownerOnly));
     stateFiles = new StateFiles(notes);
+    images = new DomainImages(notes);
     Path lasting = lasting(folder);
     statePlaces = new StatePlaces(AllowedPaths.root(folder));
     launchBlocks = new LaunchBlocks(notes, statePlaces);

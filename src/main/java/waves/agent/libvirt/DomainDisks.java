@@ -20,7 +20,7 @@ import waves.agent.storage.Disk;
 /** Reads the images of a domain's disks from its definition. */
 final class DomainDisks {
   /** The protocol of a volume of a storage pool. Its one server is the pool's name. */
-  private static final String POOL = "pool";
+  static final String POOL = "pool";
 
   private DomainDisks() {}
 

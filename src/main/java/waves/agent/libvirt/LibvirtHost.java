@@ -19,12 +19,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.w3c.dom.Element;
 import waves.agent.ceph.CephLogin;
 import waves.agent.disk.Belonging;
+import waves.agent.disk.GuestImages;
 import waves.agent.disk.QemuDiskMoves;
 import waves.agent.disk.QemuReferences;
 import waves.agent.disk.StoredDrive;
@@ -363,6 +362,9 @@ final class LibvirtHost extends DrivenHost
   @Override
   public byte[] describe(String vm, int sideChannels) throws IOException {
     DomainDescription description = of(vm).describe();
+    try (Libvirt libvirt = attachment.connect()) {
+      attachment.images.noteLeaving(vm, libvirt);
+    }
     List<String> postscript = new ArrayList<>(List.of(Tokens.OFFER));
     postscript.addAll(of(vm).offerMultifd(sideChannels));
     for (OptionRom rom : of(vm).optionRoms()) {
@@ -528,53 +530,15 @@ final class LibvirtHost extends DrivenHost
 
   @Override
   public List<Disk> definedDisks() throws IOException {
-    List<Disk> disks = new ArrayList<>();
-    try (Libvirt libvirt = attachment.connect()) {
-      for (Domain domain : libvirt.stored()) {
-        Element xml = Xml.parse(libvirt.xml(domain, Libvirt.XML_INACTIVE));
-        for (Disk disk : DomainDisks.asFarAsKnown(xml, libvirt)) {
-          disks.addAll(BackingFiles.chainOf(disk));
-        }
-      }
-    }
-    return disks;
+    return disksOfOthers("").values().stream().flatMap(List::stream).toList();
   }
 
   @Override
   public Map<String, List<Disk>> disksOfOthers(String vm) throws IOException {
-    Map<String, List<Disk>> disks = new TreeMap<>();
     try (Libvirt libvirt = attachment.connect()) {
-      for (var other : attachment.stateFiles.definitionsOfOthers(vm, libvirt, false).entrySet()) {
-        Stream<Disk> named =
-            other.getValue().stream()
-                .flatMap(xml -> DomainDisks.asFarAsKnown(xml, libvirt).stream())
-                .flatMap(LibvirtHost::chainAsFarAsKnown);
-        disks.put(
-            other.getKey(),
-            Stream.concat(named, filesOfSnapshots(other.getKey(), libvirt)).distinct().toList());
-      }
-    }
-    return disks;
-  }
-
-  /** Deleting a snapshot writes these, though the guest may only read them now. */
-  private static Stream<Disk> filesOfSnapshots(String vm, Libvirt libvirt) throws IOException {
-    try {
-      return libvirt.find(vm).orElse(null) instanceof Domain domain
-          ? DomainSnapshots.read(libvirt, domain).writtenFiles().stream()
-              .map(path -> Disk.file(path, false))
-          : Stream.empty();
-    } catch (Refused goneMeanwhile) {
-      return Stream.empty();
-    }
-  }
-
-  /** A stored definition need not name backing images, and its guest still rests on them. */
-  private static Stream<Disk> chainAsFarAsKnown(Disk top) {
-    try {
-      return BackingFiles.chainOf(top).stream();
-    } catch (IOException storageIsAway) {
-      return Stream.of(top);
+      return Maps.transformValues(
+          Maps.filterKeys(attachment.images.ofAll(libvirt), other -> !other.equals(vm)),
+          GuestImages::disks);
     }
   }
 

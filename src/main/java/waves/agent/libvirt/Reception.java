@@ -90,8 +90,9 @@ final class Reception {
     live = relocation.admit(description.begun().xml(), check);
     expected = new Domain(vm, Xml.uuid(live), -1);
     Element next = admit(definition.xml());
+    List<Element> documents = new ArrayList<>(List.of(live, next));
     for (String record : definition.snapshotsOrNone().records()) {
-      var _ = admitSnapshot(record);
+      documents.add(admitSnapshot(record));
     }
     for (String backing : relocation.stayingBeneath()) {
       check.admitToRead(backing);
@@ -107,6 +108,7 @@ final class Reception {
       requireHarmless(present);
     }
     attachment.stateFiles.reserve(vm, List.of(live, next), libvirt);
+    attachment.images.noteArriving(vm, documents);
     found = present != null && definitions.isHostsOwn(present);
     try {
       if (!Offer.isNeededFor(live)) { // A control plane chooses the CPUs itself.

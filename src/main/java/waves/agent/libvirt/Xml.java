@@ -22,6 +22,12 @@ import org.xml.sax.SAXException;
 
 /** Reads libvirt's documents. */
 final class Xml {
+  /**
+   * libvirt reads 256 levels, and prints more: a snapshot's record holds a whole definition. Java
+   * stops at 100 by default, and each backing image is a level.
+   */
+  private static final int MOST_LEVELS = 512;
+
   private Xml() {}
 
   static Element parse(String xml) throws IOException {
@@ -29,6 +35,7 @@ final class Xml {
       var factory = DocumentBuilderFactory.newDefaultInstance();
       factory.setFeature(XMLConstants.FEATURE_SECURE_PROCESSING, true);
       factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
+      factory.setAttribute("jdk.xml.maxElementDepth", MOST_LEVELS);
       factory.setNamespaceAware(true);
       return factory
           .newDocumentBuilder()
