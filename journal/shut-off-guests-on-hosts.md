@@ -115,5 +115,4 @@ That run drew from 198 trials, and was stopped after about 125. One other failed
 - A revert to an external snapshot after the commit succeeds at the source, though the guest cannot start there. The guest arrives as it was before, and the reverted definition is kept as a file.
 - A change of autostart between the last look and the undefine is lost, since it is a link and not part of the definition's file.
 - A saved image crosses in the attempt, so `prepare` does not copy it ahead, and a failed attempt sends it again.
-- Nothing checks that the destination's option ROMs have the sizes that a saved image expects.
 - A power cut in these checks ends every process and wipes `/run`, but loses no unsynced write. Only the model covers that.

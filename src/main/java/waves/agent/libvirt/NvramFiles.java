@@ -32,7 +32,11 @@ record NvramFiles(Notes notes, StateFiles stateFiles, Path lasting) {
   private static final Logger LOG = LoggerFactory.getLogger(NvramFiles.class);
   private static final int PAUSED_WITH_NEW_NVRAM = 1 | 1 << 5;
 
-  /** A source's file, which is of no use once the attempt's guest has left. */
+  /**
+   * A source's file, which is of no use once the attempt's guest has left.
+   *
+   * @param template empty if libvirt chooses one at each start
+   */
   record Spare(long attempt, String file, String identity, String template) {
     String pack() throws IOException {
       return Base64.getEncoder().encodeToString(Json.MAPPER.writeValueAsBytes(this));
@@ -77,13 +81,26 @@ record NvramFiles(Notes notes, StateFiles stateFiles, Path lasting) {
     if (!ours.isEmpty()
         && template.startsWith("/")
         && List.of("", image.format()).contains(Xml.attribute(os, "nvram", "templateFormat"))) {
-      var spare = new Spare(attempt, image.name(), ours.getFirst(), template);
-      Json.write(note(domain.name()), spare);
-      if (libvirt.isStored(domain)) {
-        Mark.NVRAM.write(libvirt, domain, spare.pack());
-      } else {
-        keepForReboot(domain.name(), spare);
-      }
+      noteSpare(domain, new Spare(attempt, image.name(), ours.getFirst(), template), libvirt);
+    }
+  }
+
+  /** The same for a shut-off guest's {@linkplain StatePlaces#unnamedNvram unnamed} file. */
+  void expectDeparture(Domain domain, long attempt, Need.Host host, Path unnamed)
+      throws IOException {
+    String file = LibvirtFiles.text(unnamed);
+    List<String> ours = ifLocal(file, host.places());
+    if (!ours.isEmpty() && Files.exists(unnamed)) {
+      noteSpare(domain, new Spare(attempt, file, ours.getFirst(), ""), host.libvirt());
+    }
+  }
+
+  private void noteSpare(Domain domain, Spare spare, Libvirt libvirt) throws IOException {
+    Json.write(note(domain.name()), spare);
+    if (libvirt.isStored(domain)) {
+      Mark.NVRAM.write(libvirt, domain, spare.pack());
+    } else {
+      keepForReboot(domain.name(), spare);
     }
   }
 
@@ -167,7 +184,11 @@ record NvramFiles(Notes notes, StateFiles stateFiles, Path lasting) {
     Path aside = RealPath.parse(spare.file + ".left");
     if (file.identity().equals(spare.identity)) {
       copy(file.path(), aside, libvirt);
-      copy(RealPath.parse(spare.template), file.path(), libvirt);
+      if (spare.template.isEmpty()) {
+        new LibvirtFiles(libvirt).delete(file.path());
+      } else {
+        copy(RealPath.parse(spare.template), file.path(), libvirt);
+      }
       LOG.info("set aside an NVRAM to={}", aside);
     }
   }

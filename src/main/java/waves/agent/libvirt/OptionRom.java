@@ -56,13 +56,13 @@ record OptionRom(String slot, String file, long bytes) {
     return roms;
   }
 
-  private static List<Element> cards(Element domain) {
+  static List<Element> cards(Element domain) {
     return children(child(domain, "devices"), "interface|video").stream()
         .filter(card -> Xml.attribute(card, "address", "type").equals("pci"))
         .toList();
   }
 
-  private static String slot(Element card) {
+  static String slot(Element card) {
     return Stream.of("domain", "bus", "slot", "function")
         .map(part -> Xml.attribute(card, "address", part).replace("0x", ""))
         .collect(Collectors.joining("-"));
@@ -105,6 +105,14 @@ record OptionRom(String slot, String file, long bytes) {
         }
       }
     }
+  }
+
+  /** Whether the definition gives this card's ROM a size, as {@link #fit} does. */
+  static boolean hasStatedSize(Element domain, Element card) {
+    return children(child(domain, "\\w+:override"), "\\w+:device").stream()
+        .filter(device -> device.getAttribute("alias").equals(Xml.attribute(card, "alias", "name")))
+        .flatMap(device -> Xml.descendants(device).stream())
+        .anyMatch(property -> property.getAttribute("name").equals(SIZE));
   }
 
   /** libvirt keeps an alias that begins with "ua-" through later moves, and renumbers any other. */

@@ -18,6 +18,18 @@ record Platform(String type, String arch, String machine) {
         domain.getAttribute("type"), os.getAttribute("arch"), os.getAttribute("machine"));
   }
 
+  /**
+   * Gives an empty guest the ACPI of the guest that it stands in for. Without it libvirt 9.0 passes
+   * {@code -no-acpi}, which QEMU 10 refuses. Only x86 has ACPI without UEFI.
+   */
+  static void keepAcpi(Element guest, Element empty) throws IOException {
+    if (Xml.child(Xml.child(guest, "features"), "acpi") != null
+        && of(guest).arch.matches("x86_64|i686")) {
+      empty.appendChild(
+          empty.getOwnerDocument().importNode(Xml.parse("<features><acpi/></features>"), true));
+    }
+  }
+
   /** The first arguments of libvirt's calls about a platform, for the host's default emulator. */
   XdrWriter arguments() {
     return new XdrWriter().optional(null).optional(arch).optional(machine).optional(type);

@@ -151,6 +151,7 @@ record SavedImage(Libvirt libvirt, Domain domain, Path file) {
     Element type = Xml.children(Xml.child(standIn, "os"), "type").getFirst();
     type.setAttribute("arch", platform.arch());
     type.setAttribute("machine", platform.machine());
+    Platform.keepAcpi(definition, standIn);
     var _ = libvirt.createPaused(Mark.STAND_IN.printWith(standIn, ""));
     libvirt.call(Procedure.MANAGED_SAVE, on(domain).integer(0));
     raiseFence(bar);

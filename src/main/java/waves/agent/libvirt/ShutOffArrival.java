@@ -44,13 +44,19 @@ final class ShutOffArrival implements Closeable {
   private final Libvirt libvirt;
   private final Need.Host host;
   private final StatePlaces state;
+  private final StateFiles stateFiles;
+  private final List<OptionRom> roms;
   private final Bar bar;
   private final List<Path> places;
   private final Pipe pipe;
   private final Lock writing = new ReentrantLock();
 
   /** Throws if this host will not take the guest. It owns the connection, unless it throws. */
-  ShutOffArrival(Reception reception, ShutOffDescription description, Attachment attachment)
+  ShutOffArrival(
+      Reception reception,
+      ShutOffDescription description,
+      List<OptionRom> roms,
+      Attachment attachment)
       throws IOException {
     this.reception = reception;
     this.description = description;
@@ -61,7 +67,8 @@ final class ShutOffArrival implements Closeable {
     state = attachment.statePlaces;
     bar = new Bar(attempt, true);
     attachment.arriving.remove(vm); // It takes no processor or huge page until it is started.
-    attachment.stateFiles.release(vm); // Its stored definition will hold them.
+    stateFiles = attachment.stateFiles;
+    this.roms = roms;
     definition = description.definition();
     places = state.of(List.of(reception.admit(""), reception.admit(definition.xml())));
     requireOwnPlaces();
@@ -138,14 +145,57 @@ final class ShutOffArrival implements Closeable {
       domain = libvirt.define(Mark.SHUT_OFF.printWith(xml, label.text()));
     } catch (Refused e) {
       throw GuestRefusedException.because(vm, String.valueOf(e.getMessage()));
+    } finally {
+      stateFiles.release(vm); // Its stored definition holds them now.
     }
     state.syncDefinitions(); // No file may outlast the label that names it.
+    requireSamePlaces(xml, Xml.parse(libvirt.xml(domain, Libvirt.XML_INACTIVE)));
     definition.autostart().requireKnownTo(libvirt, domain);
     definition.autostart().turn(libvirt, domain, true);
     reception.storeRecords();
     if (description.savedBytes() > 0) {
-      custody().image().saveStandIn(reception.admit(""), bar);
+      try {
+        custody().image().saveStandIn(reception.admit(""), bar);
+      } catch (Refused e) {
+        throw GuestRefusedException.because(
+            vm, "its libvirt cannot save an empty guest in its place: " + e.getMessage());
+      }
     }
+  }
+
+  /**
+   * libvirt drops what it does not know of a definition, and a newer one may choose another NVRAM.
+   * The guest would then boot without the files that come with it, or misread them.
+   */
+  private void requireSamePlaces(Element sent, Element stored) throws IOException {
+    List<Path> meant = state.of(List.of(sent));
+    List<Path> used = state.of(List.of(stored));
+    for (int index = 0; index < description.places().size(); index++) {
+      int place = index;
+      boolean hasFiles =
+          !description.carried().contains(place)
+              || description.files().stream().anyMatch(file -> file.place() == place);
+      if (hasFiles && meant.contains(places.get(place)) && !used.contains(places.get(place))) {
+        throw GuestRefusedException.because(
+            vm,
+            "its libvirt would not use the guest's %s. Start the guest, which may then be paused"
+                .formatted(places.get(place)));
+      }
+    }
+    String format = DomainDisks.nvram(sent).format();
+    if (description.streamBytes() > 0 && !DomainDisks.nvram(stored).format().equals(format)) {
+      throw GuestRefusedException.because(
+          vm, "its libvirt would not read the guest's NVRAM in the format " + format);
+    }
+  }
+
+  /** The definition for its saved image, with the sizes of ROMs that this host would not give. */
+  private Element savedDefinition() throws IOException {
+    Element saved = reception.admit("");
+    for (OptionRom rom : roms) {
+      rom.fit(saved, host.abilities());
+    }
+    return saved;
   }
 
   WritableByteChannel channel() {
@@ -181,7 +231,7 @@ final class ShutOffArrival implements Closeable {
     SavedImage image = custody().image();
     if (description.savedBytes() > 0) {
       byte[] header =
-          SavedImage.replaceHeader(new DataInputStream(content), reception.admit(""), bar);
+          SavedImage.replaceHeader(new DataInputStream(content), savedDefinition(), bar);
       InputStream rest = ByteStreams.limit(content, description.savedBytes() - header.length);
       files.write(
           image.file(),

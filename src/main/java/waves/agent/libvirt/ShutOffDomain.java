@@ -86,11 +86,49 @@ record ShutOffDomain(
   }
 
   /** Why it cannot move to any host, if so. */
-  static Optional<String> obstacle(Need.Host host, ShutOffCustody custody, DiskWriters writers)
+  static Optional<String> obstacle(
+      Need.Host host, ShutOffCustody custody, DiskWriters writers, ForeignWriters programs)
       throws IOException {
     Optional<String> found = custody.bar().map(Bar::advice);
     found = found.isPresent() ? found : writers.obstacle(custody.domain().name());
-    return found.isPresent() ? found : read(host, custody).obstacle();
+    if (found.isPresent()) {
+      return found;
+    }
+    ShutOffDomain guest = read(host, custody);
+    found = guest.obstacle();
+    return found.isPresent() ? found : programs.obstacle(guest.localFiles());
+  }
+
+  /** The images, devices and state files that it leaves behind with any move. */
+  List<String> localFiles() throws IOException {
+    List<String> paths = new ArrayList<>();
+    for (Element each : definitions) {
+      for (Disk top : DomainDisks.asFarAsKnown(each, host.libvirt())) {
+        if (isLocal(top)) { // No header is read on shared storage, which may hang.
+          BackingFiles.chainOf(top).stream()
+              .filter(this::isLocal)
+              .map(Disk::name)
+              .forEach(paths::add);
+        }
+      }
+    }
+    List<Path> places = places();
+    for (StatePlaces.File file : files()) {
+      paths.add(LibvirtFiles.text(file.in(places)));
+    }
+    return paths;
+  }
+
+  private boolean isLocal(Disk image) {
+    return image.hasPath() && host.diskFolders().isLocal(image.name());
+  }
+
+  /** Those that its saved image expects, if it has one. */
+  List<OptionRom> savedRoms() throws IOException {
+    Element saved = definitions.getFirst();
+    return savedXml.isEmpty() || OptionRom.cards(saved).isEmpty()
+        ? List.of()
+        : SavedRoms.of(saved, host.abilities().romFolders(Platform.of(saved)));
   }
 
   private Optional<String> obstacle() throws IOException {

@@ -2,12 +2,15 @@ package waves.agent.libvirt;
 
 import java.io.IOException;
 import java.nio.channels.ReadableByteChannel;
+import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.w3c.dom.Element;
 import waves.agent.disk.QemuDiskMoves;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.ForeignCopyException;
@@ -111,14 +114,23 @@ final class ShutOffGuest implements DomainMover.Moving {
       throw new OwnerActedException(vm + " was started before its move");
     }
     ShutOffDomain guest = read(custody);
-    Optional<String> obstacle =
-        ShutOffDomain.obstacle(guest.host(), custody, DiskWriters.read(guest.host()));
-    if (obstacle.isPresent()) {
-      throw new IOException(vm + " cannot move: " + obstacle.get());
-    } else if (guest.isNovas()) {
+    var programs = new ForeignWriters(custody.libvirt());
+    requireNone(
+        ShutOffDomain.obstacle(guest.host(), custody, DiskWriters.read(guest.host()), programs));
+    if (guest.isNovas()) {
       attachment.offers.of(vm).requireTaken(vm, /* cold= */ true);
     }
     return guest.describe(diskMoves.leavingFiles(vm), path -> diskMoves.isBeingFlattened(vm, path));
+  }
+
+  private void requireNone(Optional<String> obstacle) throws IOException {
+    if (obstacle.isPresent()) {
+      throw new IOException(vm + " cannot move: " + obstacle.get());
+    }
+  }
+
+  List<OptionRom> savedRoms() throws IOException {
+    return ask(custody -> read(custody).savedRoms()).orElseThrow(this::undefined);
   }
 
   @Override
@@ -181,14 +193,29 @@ final class ShutOffGuest implements DomainMover.Moving {
       throw e;
     }
     blockLaunches(custody, under.attempt);
-    attachment.nvramFiles.expectDeparture(
-        custody.domain(), under.attempt, attachment.host(libvirt));
+    expectNvramToLeave(custody, under);
     new ShutOffLabel(under.attempt, Stage.SENT, "", List.of())
         .of(under.description.definition())
         .write(libvirt, custody.domain());
     attachment.statePlaces.syncDefinitions();
-    requireUnchanged(custody, under);
+    requireUnchanged(custody, under); // A guest that has just been started has its images open.
     holdImages(under.attempt);
+    // A writer that has closed a file by now has changed its stamp, which is read again later.
+    List<String> leaving = new ArrayList<>(diskMoves.leaving(vm, under.attempt));
+    diskMoves.leavingFiles(vm).forEach(file -> leaving.add(file.path()));
+    leaving.addAll(read(custody).localFiles());
+    requireNone(new ForeignWriters(libvirt).obstacle(leaving));
+  }
+
+  private void expectNvramToLeave(ShutOffCustody custody, ShutOffDeparture under)
+      throws IOException {
+    Need.Host host = attachment.host(custody.libvirt());
+    Element stored = Xml.parse(under.description.definition().xml());
+    if (attachment.statePlaces.unnamedNvram(stored).orElse(null) instanceof Path unnamed) {
+      attachment.nvramFiles.expectDeparture(custody.domain(), under.attempt, host, unnamed);
+    } else {
+      attachment.nvramFiles.expectDeparture(custody.domain(), under.attempt, host);
+    }
   }
 
   /**
@@ -270,7 +297,8 @@ final class ShutOffGuest implements DomainMover.Moving {
     return Optional.empty();
   }
 
-  void prepare(long attempt, ShutOffDescription description, Tokens tokens) throws IOException {
+  void prepare(long attempt, ShutOffDescription description, Tokens tokens, List<OptionRom> roms)
+      throws IOException {
     endArrival();
     Libvirt libvirt = attachment.connect();
     ShutOffArrival begun;
@@ -285,8 +313,9 @@ final class ShutOffGuest implements DomainMover.Moving {
               diskMoves.arriving(attempt),
               libvirt,
               attachment);
-      begun = new ShutOffArrival(checked, description, attachment);
+      begun = new ShutOffArrival(checked, description, roms, attachment);
     } catch (IOException e) {
+      attachment.stateFiles.release(vm);
       libvirt.close();
       throw e;
     }

@@ -61,10 +61,11 @@ final class ShutOffMover extends MovingHost
     try (Libvirt libvirt = attachment.connect()) {
       Need.Host host = attachment.host(libvirt);
       DiskWriters writers = DiskWriters.read(host);
+      var programs = new ForeignWriters(libvirt);
       for (Domain domain : libvirt.stored()) {
         var custody = new ShutOffCustody(libvirt, attachment.statePlaces, domain);
         if (!custody.isStarted()) {
-          examine(custody, host, writers).ifPresent(found::add);
+          examine(custody, host, writers, programs).ifPresent(found::add);
         }
       }
     }
@@ -73,7 +74,8 @@ final class ShutOffMover extends MovingHost
   }
 
   /** One guest's trouble keeps only that guest from moving. */
-  private Optional<Guest> examine(ShutOffCustody custody, Need.Host host, DiskWriters writers)
+  private Optional<Guest> examine(
+      ShutOffCustody custody, Need.Host host, DiskWriters writers, ForeignWriters programs)
       throws IOException {
     Guest guest;
     try {
@@ -84,7 +86,7 @@ final class ShutOffMover extends MovingHost
     }
     try {
       return Optional.of(
-          guest.withObstacle(ShutOffDomain.obstacle(host, custody, writers).orElse("")));
+          guest.withObstacle(ShutOffDomain.obstacle(host, custody, writers, programs).orElse("")));
     } catch (IOException e) {
       attachment.require();
       return Optional.of(guest.withObstacle("it cannot be examined: " + e.getMessage()));
@@ -108,13 +110,20 @@ final class ShutOffMover extends MovingHost
 
   @Override
   public byte[] describe(String vm) throws IOException {
-    return Postscript.after(of(vm).describe(), List.of(Tokens.OFFER));
+    ShutOffDescription description = of(vm).describe();
+    List<String> postscript = new ArrayList<>(List.of(Tokens.OFFER));
+    for (OptionRom rom : of(vm).savedRoms()) {
+      postscript.add(rom.inHandshake());
+    }
+    return Postscript.after(description, postscript);
   }
 
   @Override
   public byte[] prepare(String vm, long attempt, byte[] description) throws IOException {
-    var tokens = new Tokens(attachment.volumes, Postscript.of(description));
-    of(vm).prepare(attempt, Json.MAPPER.readValue(description, ShutOffDescription.class), tokens);
+    List<String> told = Postscript.of(description);
+    var tokens = new Tokens(attachment.volumes, told);
+    var read = Json.MAPPER.readValue(description, ShutOffDescription.class);
+    of(vm).prepare(attempt, read, tokens, OptionRom.from(told));
     return Postscript.after(Map.of(), tokens.inHandshake());
   }
 

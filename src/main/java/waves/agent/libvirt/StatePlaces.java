@@ -9,6 +9,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.w3c.dom.Element;
@@ -60,7 +61,25 @@ record StatePlaces(Path root) {
         }
       }
     }
+    definitions.forEach(domain -> unnamedNvram(domain).ifPresent(places::add));
     return List.copyOf(places);
+  }
+
+  /**
+   * The NVRAM of a domain that leaves its firmware to libvirt. Before 9.2, libvirt chooses that at
+   * each start, and names the file only in the live definition.
+   */
+  Optional<Path> unnamedNvram(Element domain) {
+    Element os = Xml.child(domain, "os");
+    return os != null
+            && os.getAttribute("firmware").equals("efi")
+            && !Xml.attribute(os, "loader", "stateless").equals("yes")
+            && !Xml.attribute(os, "loader", "type").equals("rom")
+            && Xml.child(os, "varstore") == null
+            && Xml.child(Xml.child(os, "nvram"), "source") == null
+            && Xml.text(os, "nvram").isBlank()
+        ? Optional.of(inStateFolder("nvram/" + Xml.text(domain, "name") + "_VARS.fd"))
+        : Optional.empty();
   }
 
   /** The files that are at the chosen places now. A guest that has never run may have none. */
@@ -103,8 +122,12 @@ record StatePlaces(Path root) {
   }
 
   Path savedImage(String vm) {
+    return inStateFolder("save/" + vm + ".save");
+  }
+
+  private Path inStateFolder(String name) {
     Path folder = isSession() ? definitions() : root.resolve("var/lib/libvirt/qemu");
-    return RealPath.parse(LibvirtFiles.text(folder) + "/save/" + vm + ".save");
+    return RealPath.parse(LibvirtFiles.text(folder) + "/" + name);
   }
 
   /** libvirt syncs a definition's content, but not its name, nor its link for autostart. */

@@ -9,6 +9,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import waves.agent.qemu.StreamKeeper;
 
 /**
@@ -25,6 +26,8 @@ final class VolumeUpload implements Closeable {
    */
   private static final List<String> LINGER = List.of("sh", "-c", "exec sleep 2");
 
+  private static final AtomicInteger UNDER_WAY = new AtomicInteger();
+
   private final Libvirt libvirt;
   private final RpcConnection.Upload upload;
   private final StreamKeeper keeper;
@@ -32,6 +35,7 @@ final class VolumeUpload implements Closeable {
   /** {@code volume} is as a reply of the daemon at {@code socket} has given it. */
   VolumeUpload(Path socket, byte[] volume, long bytes) throws IOException {
     SocketChannel channel = SocketChannel.open(StandardProtocolFamily.UNIX);
+    UNDER_WAY.incrementAndGet();
     try {
       Path address = name(channel);
       channel.connect(UnixDomainSocketAddress.of(socket));
@@ -40,9 +44,15 @@ final class VolumeUpload implements Closeable {
       upload = libvirt.connection.upload(Procedure.VOLUME_UPLOAD, arguments, Libvirt.PATIENCE);
       keeper = new StreamKeeper(address, LINGER, Path.of("/dev/null"));
     } catch (IOException e) {
+      UNDER_WAY.decrementAndGet();
       channel.close();
       throw e;
     }
+  }
+
+  /** How many uploads this process has open. */
+  static int underWay() {
+    return UNDER_WAY.get();
   }
 
   /** Gives a socket an address, by which the keeper finds it. The address outlasts its file. */
@@ -69,6 +79,7 @@ final class VolumeUpload implements Closeable {
     try (libvirt) {
       upload.close();
     } finally {
+      UNDER_WAY.decrementAndGet();
       keeper.end(!upload.isAnswered());
     }
   }

@@ -1,5 +1,6 @@
 package waves.agent.disk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
+import waves.agent.storage.OpenWriters;
 
 @EnabledIf(value = "waves.lab.qemu.QemuDriverIT#installed", disabledReason = "needs QEMU 10")
 final class ImageHoldsIT {
@@ -30,6 +32,25 @@ final class ImageHoldsIT {
       assertThat(qemuWrites(device)).isTrue();
     } finally {
       holds.releaseAll();
+      var _ = DiskPair.run("losetup --detach", device);
+    }
+  }
+
+  @Test
+  @EnabledIf(value = "hasLoopDevices", disabledReason = "needs loop devices")
+  void aLoopDeviceOnAnImageAndAClaimOnADeviceAreFound(@TempDir Path folder) throws IOException {
+    Path backing = Files.write(folder.resolve("backing"), new byte[1 << 20]);
+    String device = DiskPair.run("losetup --find --show", backing).strip();
+    // A mount claims a device just as this open does.
+    String claim =
+        "import os, sys; os.open(sys.argv[1], os.O_EXCL); print(flush=True); sys.stdin.read()";
+    Process holder = new ProcessBuilder("python3", "-c", claim, device).start();
+    try {
+      assertThat(holder.inputReader(UTF_8).readLine()).isEmpty();
+      assertThat(OpenWriters.find().of(backing)).contains("the loop device " + device);
+      assertThat(new KernelDevices().obstacleWhileIdle(device)).contains("mounted");
+    } finally {
+      holder.destroyForcibly().onExit().join();
       var _ = DiskPair.run("losetup --detach", device);
     }
   }

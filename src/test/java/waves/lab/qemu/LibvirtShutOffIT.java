@@ -14,10 +14,12 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
@@ -325,6 +327,23 @@ final class LibvirtShutOffIT {
     assertThat(copy).doesNotExist();
   }
 
+  @Test
+  void aGuestStaysWhileAProgramHasOneOfItsFilesOpenForWriting() throws IOException {
+    define(TPM);
+    Path state = write(tpmFolder("a").resolve("tpm2-00.permall"), "old");
+    begin();
+    try (var _ = FileChannel.open(state, StandardOpenOption.WRITE)) {
+      assertThatIOException().isThrownBy(this::stop).withMessageContaining("open for writing");
+      abort();
+      assertThat(source.guests())
+          .filteredOn(guest -> guest.vm().equals(vm))
+          .singleElement()
+          .satisfies(guest ->
+              assertThat(guest.obstacle()).contains("process " + ProcessHandle.current().pid()));
+    }
+    assertThat(handshake(source).describe(vm)).isNotEmpty();
+  }
+
   /** Nothing reads the stream until the file is short, so the switchover has to wait for it. */
   @Test
   void aFileThatIsCutShortWhileTheSwitchoverWaitsForItEndsTheAttempt() throws IOException {
@@ -373,7 +392,7 @@ final class LibvirtShutOffIT {
 
   @Test
   void aSavedGuestArrivesSavedAndNeitherHostRestoresItOnTheWay() throws IOException {
-    save();
+    save("");
     assertThat(state(source)).isEqualTo(Guest.State.SAVED);
     begin();
     assertBarred("b");
@@ -390,9 +409,27 @@ final class LibvirtShutOffIT {
         .doesNotContain("0x00000000");
   }
 
+  /**
+   * Both hosts have the one file, so it changes between the source's look and the destination's.
+   */
+  @Test
+  void aSavedGuestIsRestoredOnAHostWhoseRomHasAnotherSize() throws IOException {
+    Path rom = Files.write(root.resolve("images/card.rom"), new byte[200 << 10]);
+    save("<interface type='user'><model type='e1000'/><rom file='%s'/></interface>".formatted(rom));
+    byte[] description = handshake(source).describe(vm);
+    Files.write(rom, new byte[300 << 10]);
+    begin(description);
+    stop();
+    land();
+    virsh("b", "start", vm);
+    assertThat(virsh("b", "domstate", vm)).contains("paused");
+    assertThat(virsh("b", "dumpxml", "--inactive", vm)).doesNotContain("romsize");
+    virsh("b", "destroy", vm);
+  }
+
   @Test
   void anAbortGivesASavedGuestItsImageBackAsItWas() throws IOException {
-    save();
+    save("");
     byte[] image = Files.readAllBytes(savedImage("a"));
     begin();
     stop();
@@ -403,7 +440,7 @@ final class LibvirtShutOffIT {
 
   @Test
   void aGuestThatWasRestoredAndSavedAgainEndsTheAttempt() throws IOException {
-    save();
+    save("");
     begin();
     virsh("a", "start", vm);
     virsh("a", "managedsave", vm);
@@ -448,8 +485,8 @@ final class LibvirtShutOffIT {
   }
 
   /** Its BIOS has begun to count clock ticks at 0x46c, which a fresh boot would not have. */
-  private void save() throws IOException {
-    define("");
+  private void save(String device) throws IOException {
+    define(device);
     virsh("a", "start", vm);
     await()
         .until(() ->
@@ -458,8 +495,11 @@ final class LibvirtShutOffIT {
   }
 
   private void begin() throws IOException {
-    handshake(source)
-        .accept(vm, handshake(destination).prepare(vm, attempt, handshake(source).describe(vm)));
+    begin(handshake(source).describe(vm));
+  }
+
+  private void begin(byte[] description) throws IOException {
+    handshake(source).accept(vm, handshake(destination).prepare(vm, attempt, description));
     WritableByteChannel in = destination.startReceiving(vm, attempt, 0);
     ReadableByteChannel out = source.startSending(vm, attempt);
     var _ = aside(() -> ByteStreams.copy(out, in));
