@@ -1,5 +1,6 @@
 package waves.agent.disk;
 
+import waves.agent.storage.LocalDisks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -127,6 +128,7 @@ public record Folders(
     return byStore.entrySet().stream()
         .filter(folder -> path.startsWith(folder.getValue()))
         .max(Map.Entry.comparingByValue())
+        .filter(folder -> !folder.getKey().isEmpty() || new LocalDisks(Mounts.OWN, folder.getValue()).holds(path))
         .map(Map.Entry::getKey);
   }
 

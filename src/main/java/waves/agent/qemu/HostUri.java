@@ -1,5 +1,7 @@
 package waves.agent.qemu;
 
+import java.util.LinkedHashMap;
+import java.util.stream.Stream;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import java.net.URI;
@@ -74,6 +76,18 @@ public record HostUri(
             .collect(
                 Collectors.joining("", "", option + place + (values.length > 1 ? values[1] : "")));
     return uriOf(uri.getScheme(), uri.getPath(), query);
+  }
+
+  /** By store, the folders and pools that a host's URI names, as {@link #withDisks} takes them. */
+  public static Map<String, String> disksOf(URI uri) {
+    Map<String, String> places = new LinkedHashMap<>();
+    String options = Strings.nullToEmpty(uri.getQuery()).split(ONLY, 2)[0];
+    for (String given : Splitter.on(BETWEEN_OPTIONS).split(options)) {
+      Stream.of(FOLDER.matcher(given), POOL.matcher(given))
+          .filter(Matcher::matches)
+          .forEach(place -> places.put(Strings.nullToEmpty(place.group(1)), place.group(2)));
+    }
+    return places;
   }
 
   private static URI uriOf(String scheme, String path, String query) {

@@ -51,6 +51,11 @@ public record Mounts(Path table) {
       return NETWORK.matcher(type).matches();
     }
 
+    /** Whether it is of a kind that one host has alone. */
+    boolean isLocal() {
+      return type.matches(LOCAL);
+    }
+
     /** Whether it holds a folder only because a mount that this {@code fstab} lists is missing. */
     public boolean standsInFor(Path fstab, Path folder) throws IOException {
       Path real = folder.toRealPath();
@@ -106,7 +111,7 @@ public record Mounts(Path table) {
    */
   public boolean isLocal(String file) {
     try {
-      return file.matches("/(?!dev/fd/|proc/).+") && of(RealPath.of(file)).type().matches(LOCAL);
+      return file.matches("/(?!dev/fd/|proc/).+") && of(RealPath.of(file)).isLocal();
     } catch (IOException dangling) {
       return false;
     }
@@ -119,15 +124,31 @@ public record Mounts(Path table) {
         .anyMatch(line -> parse(line).isShared());
   }
 
+  /** The deepest and latest mount above a real path, by the table alone. */
+  Mount byName(Path real) throws IOException {
+    return above(real).stream()
+        .sorted(Comparator.comparingInt(mount -> mount.point().getNameCount()))
+        .toList()
+        .getLast();
+  }
+
+  /** In the table's order. There is at least one. */
+  private List<Mount> above(Path real) throws IOException {
+    List<Mount> above =
+        new String(Files.readAllBytes(table), UTF_8)
+            .lines()
+            .map(Mounts::parse)
+            .filter(mount -> real.startsWith(mount.point()))
+            .toList();
+    if (above.isEmpty()) {
+      throw new IOException("no mount holds " + real);
+    }
+    return above;
+  }
+
   /** The mount that holds a file, which need not exist or be visible to the agent. */
   public Mount of(RealPath file) throws IOException {
-    List<Mount> above = new ArrayList<>();
-    for (String line : new String(Files.readAllBytes(table), UTF_8).lines().toList()) {
-      Mount mount = parse(line);
-      if (file.path().startsWith(mount.point())) {
-        above.add(mount);
-      }
-    }
+    List<Mount> above = new ArrayList<>(above(file.path()));
     // A later mount can hide a deeper one. The device's number tells them apart, except on btrfs,
     // whose files have other numbers than its mount.
     String device = numbers((Long) Files.getAttribute(file.visible(), "unix:dev"));
@@ -145,9 +166,6 @@ public record Mounts(Path table) {
         Comparator.comparing((Mount mount) ->
                 mount.device().equals(device) || !file.visible().startsWith(mount.point()))
             .thenComparingInt(mount -> mount.point().getNameCount()));
-    if (above.isEmpty()) {
-      throw new IOException("no mount holds " + file.path());
-    }
     return above.getLast();
   }
 

@@ -1,5 +1,7 @@
 package waves.cli.install;
 
+import java.util.Map;
+import waves.agent.storage.LocalDisks;
 import com.google.common.base.Splitter;
 import java.net.URI;
 import java.nio.file.Files;
@@ -17,7 +19,6 @@ import waves.site.BadInput;
 final class HypervisorOptions {
   private static final List<Path> LIBVIRT_SOCKETS =
       List.of(Path.of("/run/libvirt/virtqemud-sock"), Path.of("/run/libvirt/libvirt-sock"));
-  private static final Path LIBVIRT_IMAGES = Path.of("/var/lib/libvirt/images");
 
   @Option(
       names = "--hypervisor",
@@ -51,9 +52,12 @@ final class HypervisorOptions {
   /** Applies these options to the host's earlier setting, if it has joined before. */
   Choice choose(Optional<URI> earlier) {
     URI uri = Optional.ofNullable(given).or(() -> earlier).orElseGet(HypervisorOptions::libvirt);
+    if (given != null && earlier.isPresent()) {
+      uri = keepDisks(earlier.get(), given);
+    }
     Path folder = disks == null ? null : disks.toAbsolutePath().normalize();
     if (folder == null && given == null && earlier.isEmpty() && hasLocalImages()) {
-      folder = LIBVIRT_IMAGES;
+      folder = LocalDisks.DEFAULT_FOLDER;
     }
     if (folder != null && !Files.isDirectory(folder)) {
       throw new BadInput("--disks %s is not a folder. Create it first.".formatted(folder));
@@ -72,9 +76,21 @@ final class HypervisorOptions {
     return new Choice(uri, folder);
   }
 
+  /** The earlier URI is the only record of {@code --disks} and {@code --store}. */
+  private static URI keepDisks(URI earlier, URI given) {
+    Map<String, String> named = HostUri.disksOf(given);
+    URI uri = given;
+    for (var place : HostUri.disksOf(earlier).entrySet()) {
+      if (!named.containsKey(place.getKey()) && !named.containsValue(place.getValue())) {
+        uri = HostUri.withDisks(uri, place.getKey(), place.getValue());
+      }
+    }
+    return uri;
+  }
+
   /** Disks on a share are not this host's own, and are not to be copied when their guest leaves. */
   private static boolean hasLocalImages() {
-    return Files.isDirectory(LIBVIRT_IMAGES) && Mounts.OWN.isLocal(LIBVIRT_IMAGES.toString());
+    return Files.isDirectory(LocalDisks.DEFAULT_FOLDER) && Mounts.OWN.isLocal(LocalDisks.DEFAULT_FOLDER.toString());
   }
 
   private static URI libvirt() {

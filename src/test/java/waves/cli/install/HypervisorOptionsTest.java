@@ -43,6 +43,17 @@ class HypervisorOptionsTest {
   }
 
   @Test
+  void aNewHypervisorKeepsTheFoldersThatItDoesNotName() {
+    String hypervisor = "--hypervisor=libvirt:/sock?folder=/run/w";
+    assertThat(choose(hypervisor + "&same=/dev/drbd").uri().getQuery())
+        .isEqualTo("folder=/run/w&same=/dev/drbd&disks=/old&store=a:/mnt/a");
+    assertThat(choose(hypervisor + "&disks=/new").uri().getQuery())
+        .isEqualTo("folder=/run/w&disks=/new&store=a:/mnt/a");
+    assertThat(choose(hypervisor + "&store=b:/old").uri().getQuery())
+        .isEqualTo("folder=/run/w&store=b:/old&store=a:/mnt/a");
+  }
+
+  @Test
   void aFolderThatCannotServeIsRefused() {
     assertThatThrownBy(() -> choose("--disks=" + folder.resolve("none")))
         .hasMessageContaining("not a folder");
