@@ -59,6 +59,7 @@ import waves.scheduler.http.Backend;
 import waves.scheduler.http.EventSource;
 import waves.scheduler.http.SignsOfLife;
 import waves.scheduler.logging.EventLog;
+import waves.scheduler.raft.DefinitionFolder;
 import waves.scheduler.raft.RatisLog;
 import waves.scheduler.raft.ReplicaHealth;
 import waves.scheduler.raft.ReplicatedLog;
@@ -144,9 +145,11 @@ final class CoreDriver implements Backend, AutoCloseable {
     statusCache = new StatusCache(id);
     definitions =
         new DefinitionStore(
-            config.replica().dataFolder().resolve(id + "-definitions"), storing, clock::epochMs);
+            DefinitionFolder.of(config.replica().dataFolder(), id), storing, clock::epochMs);
     statusCache.findSchedulersBy(places::places);
-    feed = new LogFeed(loop, core, clock, intakes, new EntryLog(meters), agents, opening, failed);
+    feed =
+        new LogFeed(
+            loop, core, clock, intakes, new EntryLog(meters), agents, opening, definitions, failed);
     int halfOfTheCores = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
     handshakes =
         new HandshakeQueue(

@@ -1,17 +1,17 @@
 package waves.scheduler;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.google.common.hash.Hashing;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,7 +19,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
 import java.util.function.LongSupplier;
 import waves.control.proto.GuestDefinition;
 import waves.control.proto.GuestDefinitionList;
@@ -27,6 +29,7 @@ import waves.control.proto.HostDefinitions;
 import waves.net.PackedDefinitions;
 import waves.scheduler.api.VmDefinition;
 import waves.scheduler.logging.EventLog;
+import waves.scheduler.raft.DefinitionFolder;
 import waves.site.WholeFile;
 
 /**
@@ -39,9 +42,8 @@ final class DefinitionStore {
   private static final Duration KEPT_AFTER_LEAVING = Duration.ofDays(30);
 
   private static final int MOST_THAT_LEFT = 500;
-  private static final String SUFFIX = ".definitions";
 
-  private final Path folder;
+  private final DefinitionFolder folder;
   private final Executor writer;
   private final LongSupplier epochMs;
 
@@ -49,7 +51,7 @@ final class DefinitionStore {
   private final Map<String, HostDefinitions> unwritten = new ConcurrentHashMap<>();
 
   /** {@code writer} runs one task at a time. */
-  DefinitionStore(Path folder, Executor writer, LongSupplier epochMs) {
+  DefinitionStore(DefinitionFolder folder, Executor writer, LongSupplier epochMs) {
     this.folder = folder;
     this.writer = writer;
     this.epochMs = epochMs;
@@ -70,20 +72,34 @@ final class DefinitionStore {
     }
   }
 
+  /** Adds what this scheduler lacks of a peer's file, and returns once that is on disk. */
+  void heardFromPeer(ByteString file) throws IOException, InterruptedException {
+    var adoption =
+        new FutureTask<Boolean>(() -> {
+          try {
+            adopt(HostDefinitions.parseFrom(file));
+          } catch (InvalidProtocolBufferException e) {
+            EventLog.warn("definitions_unreadable", "file", "a peer's", "cause", e.toString());
+          }
+          return true;
+        });
+    writer.execute(adoption);
+    try {
+      adoption.get();
+    } catch (ExecutionException e) {
+      throw new IOException(e.getCause());
+    }
+  }
+
   /** The VM's definition on each host that has reported one. */
   List<VmDefinition> find(String vm) throws IOException {
     List<VmDefinition> found = new ArrayList<>();
-    if (!Files.isDirectory(folder)) {
-      return found;
-    }
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*" + SUFFIX)) {
-      for (Path file : files) {
-        HostDefinitions stored = read(file);
-        if (stored.getVmsList().contains(vm)) {
-          unpack(stored).stream()
-              .filter(one -> one.getVm().equals(vm))
-              .forEach(one -> found.add(toApi(stored.getHost(), one)));
-        }
+    for (Path file : folder.files()) {
+      HostDefinitions stored = read(file);
+      if (stored.getVmsList().contains(vm)) {
+        unpack(stored).stream()
+            .filter(one -> one.getVm().equals(vm))
+            .forEach(one -> found.add(toApi(stored.getHost(), one)));
       }
     }
     return found;
@@ -100,16 +116,33 @@ final class DefinitionStore {
   }
 
   private void store(String host, HostDefinitions report) throws IOException {
-    Path file = folder.resolve(Hashing.sha256().hashString(host, UTF_8) + SUFFIX);
-    List<GuestDefinition> before = Files.exists(file) ? unpack(read(file)) : List.of();
-    List<GuestDefinition> after = merge(before, PackedDefinitions.unpack(report));
+    List<GuestDefinition> before = stored(host);
+    replace(host, before, merge(before, PackedDefinitions.unpack(report)));
+  }
+
+  /** What the host itself has told this scheduler outranks what a peer has kept. */
+  private void adopt(HostDefinitions ofPeer) throws IOException {
+    List<GuestDefinition> own = stored(ofPeer.getHost());
+    List<GuestDefinition> theirs = unpack(ofPeer);
+    List<GuestDefinition> present =
+        (Files.exists(folder.fileOf(ofPeer.getHost())) ? own : theirs)
+            .stream().filter(one -> one.getLeftEpochMs() == 0).toList();
+    replace(
+        ofPeer.getHost(), own, merge(ImmutableList.copyOf(Iterables.concat(theirs, own)), present));
+  }
+
+  private List<GuestDefinition> stored(String host) {
+    Path file = folder.fileOf(host);
+    return Files.exists(file) ? unpack(read(file)) : List.of();
+  }
+
+  private void replace(String host, List<GuestDefinition> before, List<GuestDefinition> after)
+      throws IOException {
     if (!after.equals(before)) {
       byte[] bytes = PackedDefinitions.pack(after).toBuilder().setHost(host).build().toByteArray();
-      // Owners put secrets in a definition's metadata and command lines.
-      Files.createDirectories(
-          folder,
-          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-      WholeFile.write(file, partial -> Files.write(partial, bytes, CREATE_NEW, WRITE, DSYNC));
+      folder.create();
+      WholeFile.write(
+          folder.fileOf(host), partial -> Files.write(partial, bytes, CREATE_NEW, WRITE, DSYNC));
     }
   }
 

@@ -2,6 +2,7 @@ package waves.scheduler;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -29,6 +30,7 @@ final class LogFeed implements LogListener {
   private final EntryLog entries;
   private final AgentLines agents;
   private final Opening opening;
+  private final DefinitionStore definitions;
   private final LocalEvents events;
   private final Consumer<Throwable> failed;
   private final CompletableFuture<Boolean> started = new CompletableFuture<>();
@@ -46,6 +48,7 @@ final class LogFeed implements LogListener {
       EntryLog entries,
       AgentLines agents,
       Opening opening,
+      DefinitionStore definitions,
       Consumer<Throwable> failed) {
     this.loop = loop;
     this.core = core;
@@ -53,6 +56,7 @@ final class LogFeed implements LogListener {
     this.intakes = intakes;
     this.entries = entries;
     this.agents = agents;
+    this.definitions = definitions;
     this.opening = opening;
     events = new LocalEvents(loop, core, clock);
     this.failed = failed;
@@ -180,6 +184,11 @@ final class LogFeed implements LogListener {
   @Override
   public void membersAre(List<ClusterFile.Scheduler> members) {
     loop.post(() -> agents.announce(members));
+  }
+
+  @Override
+  public void peerHasDefinitions(ByteString file) throws IOException, InterruptedException {
+    definitions.heardFromPeer(file);
   }
 
   @Override

@@ -12,6 +12,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -20,12 +21,14 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import waves.control.proto.GuestDefinition;
 import waves.net.ClusterFile.Place;
 import waves.scheduler.IdleAgent;
 import waves.scheduler.LocalCluster;
 import waves.scheduler.StillDispatcher;
 import waves.scheduler.api.Action;
 import waves.scheduler.api.ApiClient;
+import waves.scheduler.raft.Backups;
 import waves.site.Host;
 import waves.site.Site;
 import waves.site.SiteReader;
@@ -86,6 +89,7 @@ class LostMajorityIT {
       client.evacuate(site);
       assertThat(waves(cluster, "backup " + folder.resolve("earlier.zip"))).startsWith("exit 0");
       assertThat(waves(cluster, "cordon b-3")).startsWith("exit 0");
+      defineOnAHostThatThenDies(cluster, client);
       String leader = client.status().leader();
       assertThat(waves(cluster, "backup " + backup)).startsWith("exit 0").contains(leader);
       assertThat(waves(cluster, "backup " + backup)).startsWith("exit 2").contains("exists");
@@ -101,14 +105,78 @@ class LostMajorityIT {
       Path flipped = Files.write(folder.resolve("flipped.zip"), bytes);
       assertThat(restore(cut, leader)).startsWith("exit 2").contains("damaged");
       assertThat(restore(flipped, leader)).startsWith("exit 2").contains("damaged");
-      assertThat(restore(backup, leader)).startsWith("exit 0");
+      String text = Files.readString(backup, StandardCharsets.ISO_8859_1);
+      Path misnamed = folder.resolve("misnamed.zip");
+      int inIndex = text.lastIndexOf("/sm/");
+      Files.writeString(
+          misnamed,
+          new StringBuilder(text).replace(inIndex, inIndex + 4, "/sn/"),
+          StandardCharsets.ISO_8859_1);
+      assertThat(restore(misnamed, leader)).startsWith("exit 2").contains("damaged");
+      assertThat(restore(backup, leader)).startsWith("exit 0").contains("s0, s1, s2");
       cluster.startAll(_ -> STILL);
 
+      until(() -> client.definitions("mail", _ -> {}).size() == 3);
       assertThat(client.status().vms().due()).isEqualTo(14);
       assertThat(client.status().hosts().cordoned()).containsExactly("b-3");
       until(() -> waves(cluster, "replicas").split("follower").length == 3);
       cluster.stop(leader);
       assertThat(client.status().hosts().cordoned()).containsExactly("b-3");
+    }
+  }
+
+  private static void defineOnAHostThatThenDies(LocalCluster cluster, ApiClient client)
+      throws IOException {
+    try (var agent = new IdleAgent(cluster, "a-1", List.of())) {
+      until(() -> {
+        agent.define(GuestDefinition.newBuilder().setVm("mail").setXml("<mail/>").build());
+        return client.definitions("mail", _ -> {}).size() == 3;
+      });
+    }
+  }
+
+  @Test
+  void aDeadHostsDefinitionsOutlastTheReplacementOfEverySchedulerInTurn() throws IOException {
+    try (var cluster = new LocalCluster(folder, 3).startAll(_ -> STILL);
+        ApiClient client = cluster.client(OPERATOR)) {
+      client.evacuate(site);
+      defineOnAHostThatThenDies(cluster, client);
+      for (String id : List.of("s0", "s1", "s2")) {
+        lose(cluster, id);
+        cluster.start(id, _ -> STILL);
+        until(() -> client.definitions("mail", _ -> {}).size() == 3);
+      }
+      assertThat(waves(cluster, "definition mail")).startsWith("exit 0").contains("<mail/>");
+    }
+  }
+
+  @Test
+  void aBackupOnTheWrongMachineFormsNoEmptyClusterAndRestoresUnderItsOwnIds() throws IOException {
+    Path backup = folder.resolve("backup.zip");
+    try (var cluster = new LocalCluster(folder, 3).startAll(_ -> STILL);
+        ApiClient client = cluster.client(OPERATOR)) {
+      client.evacuate(site);
+      assertThat(waves(cluster, "backup " + backup)).startsWith("exit 0");
+      String maker = Backups.check(backup).scheduler();
+      String wrong = maker.equals("s0") ? "s1" : "s0";
+      for (String id : List.of("s0", "s1", "s2")) {
+        lose(cluster, id);
+      }
+
+      assertThat(restore(backup, wrong)).startsWith("exit 0");
+      cluster.startAll(_ -> STILL);
+      assertThat(cluster.awaitFailure(wrong))
+          .hasMessageContainingAll("new, empty cluster", "the log of the scheduler " + maker);
+      assertThat(waves(cluster, "replicas"))
+          .contains("waiting for " + wrong)
+          .doesNotContain("leading");
+
+      // A log that some member has is enough, so the stray one no longer stands in the way.
+      List.of("s0", "s1", "s2").forEach(cluster::stop);
+      cluster.wipe(maker);
+      assertThat(restore(backup, maker)).startsWith("exit 0");
+      cluster.startAll(_ -> STILL);
+      assertThat(client.status().vms().due()).isEqualTo(14);
     }
   }
 

@@ -3,6 +3,7 @@ package waves.scheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import waves.control.proto.GuestDefinition;
 import waves.net.PackedDefinitions;
 import waves.scheduler.api.VmDefinition;
+import waves.scheduler.raft.DefinitionFolder;
 
 class DefinitionStoreTest {
   @TempDir Path folder;
@@ -21,7 +23,8 @@ class DefinitionStoreTest {
 
   /** A new one each time, as after a restart. */
   private DefinitionStore store() {
-    return new DefinitionStore(folder.resolve("kept"), Runnable::run, () -> nowMs);
+    return new DefinitionStore(
+        new DefinitionFolder(folder.resolve("kept")), Runnable::run, () -> nowMs);
   }
 
   private void report(String host, String vm, String xml) throws IOException {
@@ -65,5 +68,25 @@ class DefinitionStoreTest {
     assertThat(store().find("mail")).isEmpty();
     report("a-1", "mail", "<again/>");
     assertThat(store().find("mail")).extracting(VmDefinition::xml).containsExactly("<again/>");
+  }
+
+  @Test
+  void aPeersFileAddsWhatIsMissingAndUndoesNoReport() throws Exception {
+    report("a-1", "mail", "<mail/>");
+    report("a-1", "wiki", "<old/>");
+    Path file = new DefinitionFolder(folder.resolve("kept")).fileOf("a-1");
+    ByteString ofPeer = ByteString.copyFrom(Files.readAllBytes(file));
+    List<VmDefinition> mail = store().find("mail");
+    List<VmDefinition> wiki = store().find("wiki");
+
+    Files.delete(file);
+    store().heardFromPeer(ofPeer);
+    assertThat(store().find("wiki")).isEqualTo(wiki);
+
+    Files.delete(file);
+    report("a-1", "wiki", "<new/>");
+    store().heardFromPeer(ofPeer);
+    assertThat(store().find("wiki")).extracting(VmDefinition::xml).containsExactly("<new/>");
+    assertThat(store().find("mail")).isEqualTo(mail).hasSize(1);
   }
 }

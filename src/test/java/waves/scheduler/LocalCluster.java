@@ -160,6 +160,11 @@ public final class LocalCluster implements AutoCloseable {
                 ControlPlane.NONE)));
   }
 
+  /** Waits for a scheduler to stop by itself, and returns why it did. */
+  public Throwable awaitFailure(String id) {
+    return Objects.requireNonNull(running.get(id)).awaitFailure();
+  }
+
   public void stop(String id) {
     Objects.requireNonNull(running.remove(id)).close();
   }

@@ -1,6 +1,5 @@
 package waves.agent.disk;
 
-import waves.agent.storage.LocalDisks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -31,6 +30,7 @@ import waves.agent.ceph.RbdPool;
 import waves.agent.hypervisor.References;
 import waves.agent.storage.DeviceSettings;
 import waves.agent.storage.Disk;
+import waves.agent.storage.LocalDisks;
 import waves.agent.storage.Mounts;
 import waves.agent.storage.RealPath;
 import waves.agent.storage.Subfolders;
@@ -128,7 +128,8 @@ public record Folders(
     return byStore.entrySet().stream()
         .filter(folder -> path.startsWith(folder.getValue()))
         .max(Map.Entry.comparingByValue())
-        .filter(folder -> !folder.getKey().isEmpty() || new LocalDisks(Mounts.OWN, folder.getValue()).holds(path))
+        .filter(folder ->
+            !folder.getKey().isEmpty() || new LocalDisks(Mounts.OWN, folder.getValue()).holds(path))
         .map(Map.Entry::getKey);
   }
 

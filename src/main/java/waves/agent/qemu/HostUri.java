@@ -1,7 +1,5 @@
 package waves.agent.qemu;
 
-import java.util.LinkedHashMap;
-import java.util.stream.Stream;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import java.net.URI;
@@ -11,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,6 +17,7 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import waves.agent.ceph.PoolSettings;
 import waves.agent.storage.DeviceSettings;
 import waves.site.BadInput;

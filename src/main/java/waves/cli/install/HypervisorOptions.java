@@ -1,17 +1,17 @@
 package waves.cli.install;
 
-import java.util.Map;
-import waves.agent.storage.LocalDisks;
 import com.google.common.base.Splitter;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import waves.agent.hypervisor.HypervisorDriver;
 import waves.agent.qemu.HostUri;
+import waves.agent.storage.LocalDisks;
 import waves.agent.storage.Mounts;
 import waves.site.BadInput;
 
@@ -90,7 +90,8 @@ final class HypervisorOptions {
 
   /** Disks on a share are not this host's own, and are not to be copied when their guest leaves. */
   private static boolean hasLocalImages() {
-    return Files.isDirectory(LocalDisks.DEFAULT_FOLDER) && Mounts.OWN.isLocal(LocalDisks.DEFAULT_FOLDER.toString());
+    return Files.isDirectory(LocalDisks.DEFAULT_FOLDER)
+        && Mounts.OWN.isLocal(LocalDisks.DEFAULT_FOLDER.toString());
   }
 
   private static URI libvirt() {

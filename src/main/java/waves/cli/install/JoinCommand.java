@@ -52,7 +52,6 @@ import waves.site.BadInput;
             + " invitation.",
     sortOptions = false)
 final class JoinCommand implements Callable<Integer> {
-  private static final Path SERVICES_FOLDER = Path.of("/etc/waves");
   private static final int STREAM_PORT = 7410;
   private static final List<String> OPTIONS_OF_A_HOST =
       List.of("--hall", "--rack", "--hypervisor", "--disks", "--store", "--listen");
@@ -120,7 +119,7 @@ final class JoinCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    var folder = new MachineFolder(out == null ? SERVICES_FOLDER : out);
+    var folder = out == null ? MachineFolder.SERVICES : new MachineFolder(out);
     if (invitation != null && invitation.startsWith("--")) {
       // With no invitation, the first word after -- has taken its place.
       more = Stream.concat(Stream.of(invitation), more.stream()).toList();
@@ -132,7 +131,7 @@ final class JoinCommand implements Callable<Integer> {
       return Exit.OK;
     } else if (printKey || (invitation == null && folder.setting(Role.AGENT, "HOST").isEmpty())) {
       throw new BadInput(
-          !printKey && folder.setting(Role.SCHEDULER, "ID").isPresent()
+          !printKey && folder.schedulerId().isPresent()
               ? "This machine is a scheduler. To change its options, edit OPTIONS in %s, and restart its service."
                   .formatted(folder.path().resolve("scheduler.env"))
               : "Give either an INVITATION from `waves invite`, or --print-key.");

@@ -16,6 +16,7 @@ import waves.site.WholeFile;
 
 /** The folder from which a machine's services read their settings: {@code /etc/waves}. */
 record MachineFolder(Path path) {
+  static final MachineFolder SERVICES = new MachineFolder(Path.of("/etc/waves"));
   private static final Path CREDENTIALS = Path.of("credentials");
 
   /** A cluster file as it is written on each machine. */
@@ -50,6 +51,11 @@ record MachineFolder(Path path) {
     requireOpenTo(authority);
     write(Files.createDirectories(credentials()).resolve(Credentials.AUTHORITY_FILE), authority);
     write(clusterFile(), cluster);
+  }
+
+  /** The scheduler as which this machine has joined. */
+  Optional<String> schedulerId() throws IOException {
+    return setting(Role.SCHEDULER, "ID");
   }
 
   /** A variable of a service's environment file. */

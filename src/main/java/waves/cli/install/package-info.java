@@ -1,4 +1,7 @@
-/** The commands that issue and revoke the credentials of machines and users. */
+/**
+ * The commands that set machines up, give out and revoke credentials, and back up and restore the
+ * schedulers.
+ */
 @NullMarked
 package waves.cli.install;
 

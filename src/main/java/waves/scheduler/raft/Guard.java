@@ -24,6 +24,7 @@ final class Guard {
   private final RestartRule rule;
   private final Consumer<Throwable> onFailure;
   private TermIndex flushed = Positions.EMPTY;
+  private Optional<StrayLog> strayLog = Optional.empty();
   private boolean checked;
   private boolean installing;
   private boolean shut;
@@ -42,13 +43,14 @@ final class Guard {
   }
 
   /** Compares the disk, as Ratis has loaded it, with the mark. Nothing is admitted before this. */
-  void checkDisk() throws IOException {
+  void checkDisk(Optional<StrayLog> beside) throws IOException {
     boolean intact = mark.read().filter(this::isOnDisk).isPresent();
     TermIndex logEnd = raft.logEnd();
     long generation = intact ? identity.generation() : identity.nextGeneration(0);
     identity.open(logEnd.getIndex() < 0, generation);
     Report own = own();
     synchronized (this) {
+      strayLog = beside;
       rule.found(own);
       rule.startOver(generation);
       flushed = logEnd;
@@ -132,7 +134,21 @@ final class Guard {
   Optional<Report> answer() {
     boolean before = canAnswer();
     Report own = own();
-    return before && canAnswer() ? Optional.of(own) : Optional.empty();
+    return before && canAnswer() && strayLogInTheWay(own).isEmpty()
+        ? Optional.of(own)
+        : Optional.empty();
+  }
+
+  Optional<StrayLog> strayLogInTheWay() {
+    return strayLogInTheWay(own());
+  }
+
+  /**
+   * While it knows of no other log, this replica answers no poll. Its empty disk would otherwise
+   * let the others form a new cluster.
+   */
+  private synchronized Optional<StrayLog> strayLogInTheWay(Report own) {
+    return strayLog.filter(_ -> !rule.caughtUp() && rule.knowsNoEntry(own));
   }
 
   void heard(String peer, Report report) {
@@ -190,7 +206,11 @@ final class Guard {
         news.run();
         boolean waited = rule.waiting();
         rule.advance(own);
-        if (waited && !rule.waiting()) {
+        if (strayLogInTheWay(own).orElse(null) instanceof StrayLog stray
+            && (!rule.waiting() || rule.hasHeardAll(own))) {
+          shut();
+          onFailure.accept(new IOException(stray.refusal()));
+        } else if (waited && !rule.waiting()) {
           recordStart(own);
         }
         mark();

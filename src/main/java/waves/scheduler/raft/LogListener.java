@@ -1,5 +1,6 @@
 package waves.scheduler.raft;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -69,6 +70,12 @@ public interface LogListener {
    * These have committed, though maybe not been applied here. This may come beside another call.
    */
   default void revoked(Revocations committed) {}
+
+  /**
+   * Stores what this scheduler lacks of one file of a peer's {@link DefinitionFolder}, and then
+   * returns. This may come beside another call.
+   */
+  default void peerHasDefinitions(ByteString file) throws IOException, InterruptedException {}
 
   /** How many agents this scheduler hears, for the choice of a leader. This must not block. */
   default int agentsHeard() {

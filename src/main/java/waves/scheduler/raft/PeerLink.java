@@ -22,6 +22,8 @@ import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
 import waves.net.Address;
 import waves.net.Credentials;
 import waves.net.Identity;
+import waves.scheduler.raft.wire.DefinitionsFound;
+import waves.scheduler.raft.wire.DefinitionsWanted;
 import waves.scheduler.raft.wire.Poll;
 import waves.scheduler.raft.wire.Report;
 
@@ -31,11 +33,10 @@ import waves.scheduler.raft.wire.Report;
  */
 final class PeerLink implements AutoCloseable {
   static final String SERVICE = "waves.replica.Replica";
-  static final MethodDescriptor<Poll, Report> POLL =
-      MethodDescriptor.newBuilder(new Codec<>(Poll.parser()), new Codec<>(Report.parser()))
-          .setType(MethodDescriptor.MethodType.UNARY)
-          .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE, "Poll"))
-          .build();
+  static final MethodDescriptor<Poll, Report> POLL = method("Poll", Poll.parser(), Report.parser());
+  static final MethodDescriptor<DefinitionsWanted, DefinitionsFound> DEFINITIONS =
+      method("Definitions", DefinitionsWanted.parser(), DefinitionsFound.parser());
+  private static final long DEFINITIONS_TIMEOUT_S = 60;
   private static final long TIMEOUT_MS = 2_000;
   private static final int POLLS_OF_PATIENCE = 2;
 
@@ -50,6 +51,14 @@ final class PeerLink implements AutoCloseable {
   PeerLink(String peer, Address address, Credentials credentials) {
     this.address = address;
     channel = channel(peer, address, credentials);
+  }
+
+  private static <Q extends MessageLite, A extends MessageLite> MethodDescriptor<Q, A> method(
+      String name, Parser<Q> request, Parser<A> answer) {
+    return MethodDescriptor.newBuilder(new Codec<>(request), new Codec<>(answer))
+        .setType(MethodDescriptor.MethodType.UNARY)
+        .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE, name))
+        .build();
   }
 
   Address address() {
@@ -76,6 +85,19 @@ final class PeerLink implements AutoCloseable {
       return report;
     } catch (StatusRuntimeException e) {
       redialIfStuck();
+      throw e.getStatus().asException();
+    }
+  }
+
+  /** One of the peer's files of guests' definitions, or with an empty name all their names. */
+  DefinitionsFound definitions(String name) throws StatusException {
+    try {
+      return ClientCalls.blockingUnaryCall(
+          channel,
+          DEFINITIONS,
+          CallOptions.DEFAULT.withDeadlineAfter(DEFINITIONS_TIMEOUT_S, TimeUnit.SECONDS),
+          DefinitionsWanted.newBuilder().setName(name).build());
+    } catch (StatusRuntimeException e) {
       throw e.getStatus().asException();
     }
   }

@@ -135,9 +135,10 @@ final class Peers implements AutoCloseable {
     return refusedTerm;
   }
 
-  ServerServiceDefinition service() {
+  ServerServiceDefinition service(DefinitionRepair definitions) {
     return ServerServiceDefinition.builder(PeerLink.SERVICE)
         .addMethod(PeerLink.POLL, ServerCalls.asyncUnaryCall(this::answer))
+        .addMethod(PeerLink.DEFINITIONS, ServerCalls.asyncUnaryCall(definitions::answer))
         .build();
   }
 

@@ -20,13 +20,14 @@ import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 import waves.net.Identity;
 import waves.net.Revocations;
+import waves.scheduler.raft.wire.DefinitionsWanted;
 import waves.scheduler.raft.wire.Poll;
 
 /**
- * Stands before everything that arrives at the Raft port. Polls pass. Appends, snapshots and votes
- * pass if the {@link DiskIdentity} and the {@link Guard} admit them and they name their true
- * sender. Nothing passes from a scheduler that is revoked. Ratis's client and admin services are
- * closed.
+ * Stands before everything that arrives at the Raft port. Polls pass, and so do members' requests
+ * for the guests' definitions. Appends, snapshots and votes pass if the {@link DiskIdentity} and
+ * the {@link Guard} admit them and they name their true sender. Nothing passes from a scheduler
+ * that is revoked. Ratis's client and admin services are closed.
  */
 final class RaftGate implements ServerInterceptor {
   private final String self;
@@ -84,6 +85,7 @@ final class RaftGate implements ServerInterceptor {
   private boolean admits(String peer, Object request) {
     return switch (request) {
       case Poll poll -> poll.getSender().isEmpty() || poll.getSender().equals(peer);
+      case DefinitionsWanted _ -> guard.members().containsKey(peer);
       case AppendEntriesRequestProto append ->
           admitsLeader(peer, append.getServerRequest(), append.getLeaderTerm());
       case InstallSnapshotRequestProto install ->

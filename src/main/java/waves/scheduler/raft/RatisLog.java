@@ -2,6 +2,7 @@ package waves.scheduler.raft;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -57,6 +58,8 @@ public final class RatisLog implements ReplicatedLog {
   private final ListenerCalls delivery;
   private final LogStateMachine machine;
   private final RaftServer server;
+  private final DefinitionFolder definitions;
+  private final Thread definitionRepair;
   private final Stall stall = new Stall();
 
   /** One thread for the tick, which must never wait for the disk, and one for what may. */
@@ -106,6 +109,14 @@ public final class RatisLog implements ReplicatedLog {
             intake,
             () -> machine.getLastAppliedTermIndex().getIndex());
     peers = new Peers(config, guard, elections, peerHealth, lineageCheck, terms, revocations);
+    definitions = DefinitionFolder.of(config.dataFolder(), id);
+    var repair = new DefinitionRepair(definitions, listener);
+    definitionRepair =
+        Thread.ofPlatform()
+            .daemon()
+            .name("definition-repair")
+            .unstarted(() ->
+                repair.run(peers, () -> Sets.difference(raft.members().keySet(), Set.of(id))));
 
     RaftProperties properties =
         RatisSettings.properties(config.listen(), folder, snapshotEveryEntries);
@@ -117,7 +128,7 @@ public final class RatisLog implements ReplicatedLog {
         parameters,
         (builder, _) ->
             builder
-                .addService(peers.service())
+                .addService(peers.service(repair))
                 .intercept(new RaftGate(id, guard, identity, revocations)));
     var votes = new VoteRequests(raft, guard, peers, elections, identity, newcomers);
     RaftTransport.provide(parameters, votes, peers, intake, identity);
@@ -167,7 +178,7 @@ public final class RatisLog implements ReplicatedLog {
       revocations.load();
     }
     terms.load();
-    guard.checkDisk();
+    guard.checkDisk(StrayLog.beside(folder));
     // A replica with no peers has already met all of them.
     lineageCheck.sealIfComplete();
   }
@@ -210,7 +221,11 @@ public final class RatisLog implements ReplicatedLog {
           State.WAITING,
           "waiting for "
               + String.join(", ", needed)
-              + ": this replica's disk is new, or not proved to be up to date",
+              + ": "
+              + guard
+                  .strayLogInTheWay()
+                  .map(stray -> "without their logs, " + stray.refusal())
+                  .orElse("this replica's disk is new, or not proved to be up to date"),
           needed);
     }
     if (!guard.caughtUp()) {
@@ -272,7 +287,8 @@ public final class RatisLog implements ReplicatedLog {
       commitAnEntry.run();
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(Tenure.TICK_MS));
     }
-    return Backups.pack(folder, machine.getLatestSnapshot().getFiles().getFirst().getPath());
+    return Backups.pack(
+        folder, definitions, machine.getLatestSnapshot().getFiles().getFirst().getPath());
   }
 
   @Override
@@ -340,6 +356,7 @@ public final class RatisLog implements ReplicatedLog {
     if (closed.compareAndSet(false, true)) {
       guard.shut();
       ticker.shutdown();
+      definitionRepair.interrupt();
       submitter.close();
       peers.close();
       try (mark) {
@@ -413,6 +430,7 @@ public final class RatisLog implements ReplicatedLog {
           && machine.getLastAppliedTermIndex().getTerm() == health.term()) {
         caughtUpOnce = true;
         listener.caughtUp();
+        definitionRepair.start();
       }
       if (caughtUpOnce && !named && lineageCheck.own().getSealed()) {
         named = true;

@@ -120,7 +120,7 @@ final class RestartRule {
     Set<String> members = members(own).keySet();
     long proved = all(own).filter(Report::getCaughtUp).count();
     if (proved > members.size() / 2
-        || best(own).getLogEnd().getIndex() < 0
+        || knowsNoEntry(own)
         || members.stream().filter(disks::containsKey).count() <= members.size() / 2) {
       return Optional.empty();
     }
@@ -130,6 +130,17 @@ final class RestartRule {
             .setLogEnd(best(own).getLogEnd())
             .putAllGenerations(disks)
             .build());
+  }
+
+  /** Whether this disk, and every disk that has been heard of, is empty. */
+  boolean knowsNoEntry(Report own) {
+    return best(own).getLogEnd().getIndex() < 0;
+  }
+
+  /** Whether every other member has answered, even if it does not know this disk yet. */
+  boolean hasHeardAll(Report own) {
+    return members(own).keySet().stream()
+        .allMatch(id -> id.equals(self) || reports.containsKey(id));
   }
 
   /** Ends the repair once the disk itself holds all that the floor stood in for. */

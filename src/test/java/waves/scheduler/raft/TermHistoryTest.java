@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import waves.KnownBug;
 import waves.scheduler.raft.wire.Poll;
 import waves.scheduler.raft.wire.Report;
 
@@ -109,6 +110,15 @@ class TermHistoryTest {
     assertThat(monday.copy(5).append(7, 3).hasForkedFrom(restored)).isTrue();
     assertThat(monday.copy(3).append(7, 1).hasForkedFrom(restored)).isTrue();
     assertThat(monday.copy(5).append(1, 3).compact().hasForkedFrom(restored)).isTrue();
+  }
+
+  @Test
+  @KnownBug("backup-from-before-a-restore-forks-the-log")
+  void soHaveTwoLogsWhoseLeadersWereAllOfReleasesThatRecordedNoTerms() {
+    Disk monday = new Disk().append(1, 5);
+    Disk tuesday = monday.copy(5).append(1, 4).compact();
+    Disk restored = monday.copy(5).append(2, 20);
+    assertThat(tuesday.hasForkedFrom(restored)).isTrue();
   }
 
   @Test

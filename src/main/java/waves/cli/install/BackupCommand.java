@@ -1,4 +1,4 @@
-package waves.cli.servers;
+package waves.cli.install;
 
 import static waves.site.Problems.quote;
 
@@ -42,14 +42,14 @@ final class BackupCommand extends ClientCommand {
               PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
           Files.write(partial, backup, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
         });
-    var written = new Written(file.toString(), Backups.check(file), backup.length);
+    var written = new Written(file.toString(), Backups.check(file).scheduler(), backup.length);
     print(
         written,
         out ->
             out.printf(
-                "Wrote %s, with every command that has been acknowledged. It holds no keys, so"
-                    + " also keep the credentials folder and the cluster file.%nIf every scheduler"
-                    + " is lost, run on the new %s: %s%n",
+                "Wrote %s, with every acknowledged command and the guests' definitions. It holds no"
+                    + " keys, so also keep the credentials folder and the cluster file.%nIf every"
+                    + " scheduler is lost, run on the new %s: %s%n",
                 file, quote(written.scheduler()), Shell.command("waves restore", file.toString())));
     return Exit.OK;
   }
