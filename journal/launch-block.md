@@ -26,6 +26,7 @@ The cost is a reliance on a name that libvirt does not document. `LibvirtShutOff
 - The first version checked that the agent could see the folder. The lab's daemons have a `/run` of their own, as one in a container may, so the agent now goes by its own note.
 - The block also proves to a later agent that a definition without a bar has not run. That agent bars it again and passes the edit on, where it used to take it for a stranger's.
 - A saved guest gets no block. Its fence is in its image, which a new definition leaves alone, and it acts only once QEMU runs. A block would come first, and every plain start would fail with "Is a directory".
+- A guest that runs must never have a block. By libvirt's source, a daemon that restarts kills a guest whose status it cannot write. So the agent looks before and after it makes the folder.
 - If the log has forgotten the attempt, the agent removes the block as it joins, and leaves the bar for the operator.
 
 ## What is left

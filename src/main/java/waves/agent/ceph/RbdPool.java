@@ -44,6 +44,13 @@ public record RbdPool(PoolSettings settings, Keys keys) {
   /** Finds the key, in base64, that a libvirt secret has. It is empty if the secret is private. */
   public interface Keys {
     String of(String secret) throws IOException;
+
+    /**
+     * Whether that libvirt gives QEMU the namespace of a disk named {@code POOL/NAMESPACE/IMAGE}.
+     */
+    default boolean namesNamespaces() throws IOException {
+      return true;
+    }
   }
 
   /**
@@ -65,6 +72,11 @@ public record RbdPool(PoolSettings settings, Keys keys) {
   /** Ceph's programs are run in UTC. */
   static Instant parseTime(String printed) {
     return LocalDateTime.parse(printed, CTIME).toInstant(ZoneOffset.UTC);
+  }
+
+  /** Whether this is a namespace, in which this host's guests could open no image. */
+  public boolean isOutOfGuestsReach() throws IOException {
+    return settings.pool().contains("/") && !keys.namesNamespaces();
   }
 
   public CephLogin login() throws IOException {
@@ -140,6 +152,14 @@ public record RbdPool(PoolSettings settings, Keys keys) {
    */
   public String objectMapStamp(Info image) throws IOException {
     return rados("stat2", "rbd_object_map." + image.id());
+  }
+
+  /**
+   * When an image's header object was last changed, as text. Every client that may write begins by
+   * watching that object, which renews this time. An image of the old format has no id.
+   */
+  public String headerStamp(Info image, String name) throws IOException {
+    return rados("stat2", image.id().isEmpty() ? name + ".rbd" : "rbd_header." + image.id());
   }
 
   @CanIgnoreReturnValue

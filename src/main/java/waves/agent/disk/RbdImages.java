@@ -216,8 +216,7 @@ final class RbdImages implements ServedImages {
 
   @Override
   public String writeStamp(String image) throws IOException {
-    RbdPool.Info header =
-        pool.info(nameOf(image)).orElseThrow(() -> new NoSuchFileException(image));
+    RbdPool.Info header = headerOf(image);
     return "%s %d %s %s"
         .formatted(
             header.id(),
@@ -226,13 +225,31 @@ final class RbdImages implements ServedImages {
             header.hasObjectMap() ? pool.objectMapStamp(header) : "");
   }
 
+  /** Each client chooses how often it renews the time of modification, and may choose never. */
+  @Override
+  public boolean stampsEveryWrite(String image) throws IOException {
+    return headerOf(image).hasObjectMap();
+  }
+
+  @Override
+  public Optional<String> openingStamp(String image) throws IOException {
+    return Optional.of(pool.headerStamp(headerOf(image), nameOf(image)));
+  }
+
+  private RbdPool.Info headerOf(String image) throws IOException {
+    return pool.info(nameOf(image)).orElseThrow(() -> new NoSuchFileException(image));
+  }
+
   @Override
   public DiskFolder.Builder space() throws IOException {
     PoolSpace space = watch.space();
     return DiskFolder.newBuilder()
         .setSizeBytes(space.sizeBytes())
         .setFreeBytes(Math.max(0, space.usableBytes()))
-        .setUnwritable(watch.mayWrite() ? "" : prefix);
+        .setUnwritable(
+            pool.isOutOfGuestsReach()
+                ? prefix + ", and a libvirt that can name an RBD namespace"
+                : watch.mayWrite() ? "" : prefix);
   }
 
   @Override
@@ -401,6 +418,10 @@ final class RbdImages implements ServedImages {
       throw new IOException(
           "its disk %s is not a raw image, and only those move to a Ceph pool. Give its store a folder as its moves_to"
               .formatted(disk.getDisk().getName()));
+    } else if (pool.isOutOfGuestsReach()) {
+      throw new IOException(
+          "its libvirt cannot name an RBD namespace, so no guest could start from %s. Give that store a pool of its own"
+              .formatted(prefix));
     } else if (name.isEmpty() || name.matches("waves-.*-seed-.*")) {
       throw new IOException("\"%s\" is no name for an image in %s".formatted(name, prefix));
     }

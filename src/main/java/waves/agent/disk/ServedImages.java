@@ -37,8 +37,18 @@ interface ServedImages extends ImageStore {
     return Optional.empty();
   }
 
-  /** For an image that nobody has open: it stays equal only for as long as nobody writes it. */
+  /** For an image that nobody has open: it changes with the writes that the storage notes. */
   String writeStamp(String image) throws IOException;
+
+  /** Whether no write can get past {@link #writeStamp}. See {@link UnprovedDisks}. */
+  default boolean stampsEveryWrite(String image) throws IOException {
+    return false;
+  }
+
+  /** It changes whenever anybody opens the image to write it. Empty if the storage has none. */
+  default Optional<String> openingStamp(String image) throws IOException {
+    return Optional.empty();
+  }
 
   /** Starts a server that reads the image's bytes, and that keeps no guest from starting on it. */
   ServedBlocks read(String image) throws IOException;

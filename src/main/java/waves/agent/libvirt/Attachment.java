@@ -83,10 +83,10 @@ final class Attachment implements Closeable {
     var ownerOnly =
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
     notes = new Notes(Files.createDirectories(folder.resolve("notes"), ownerOnly));
-    stateFiles = new StateFiles(notes);
     images = new DomainImages(notes);
     Path lasting = lasting(folder);
     statePlaces = new StatePlaces(AllowedPaths.root(folder));
+    stateFiles = new StateFiles(notes, statePlaces);
     launchBlocks = new LaunchBlocks(notes, statePlaces);
     nvramFiles = new NvramFiles(notes, stateFiles, lasting);
     keptDefinitions = new KeptDefinitions(lasting, folder);

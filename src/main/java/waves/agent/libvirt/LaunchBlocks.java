@@ -32,7 +32,10 @@ record LaunchBlocks(Notes notes, StatePlaces places) {
    */
   private record Note(String vm, UUID uuid, long attempt, boolean stands) {}
 
-  /** Once this returns no launch succeeds, though one may just have done so. */
+  /**
+   * Once this returns no launch succeeds. If one has just done so, it leaves no block: a daemon
+   * that restarts kills a guest whose status it cannot write.
+   */
   void raise(Libvirt libvirt, Domain domain, long attempt) throws IOException {
     if (!stands(domain, attempt)) {
       write(new Note(domain.name(), domain.uuid(), attempt, false));
@@ -43,6 +46,11 @@ record LaunchBlocks(Notes notes, StatePlaces places) {
         throw neverMade;
       }
       write(new Note(domain.name(), domain.uuid(), attempt, true));
+      if (ShutOffCustody.find(libvirt, places, domain.name()).orElse(null)
+              instanceof ShutOffCustody now
+          && now.isStarted()) {
+        lift(libvirt, domain.name());
+      }
     }
   }
 

@@ -63,9 +63,7 @@ public final class LibvirtDriver implements HypervisorDriver {
             new Volumes(given.same()),
             new Folders(given.diskFolders(), host)
                 .withPools(
-                    given.pools(),
-                    secret -> RbdDisks.keyOf(secret, given.path()),
-                    Attachment.lasting(given.option()))
+                    given.pools(), new PoolAccess(given.path()), Attachment.lasting(given.option()))
                 .withDevices(given.devices(), Attachment.lasting(given.option())),
             emulated,
             onLost),

@@ -192,6 +192,7 @@ final class ShutOffGuest implements DomainMover.Moving {
       under.requireAsDescribed(read(custody), true); // A start takes the saved image away.
       throw e;
     }
+    under.requireAsDescribed(read(custody), true); // No guest that runs may get a block.
     blockLaunches(custody, under.attempt);
     expectNvramToLeave(custody, under);
     new ShutOffLabel(under.attempt, Stage.SENT, "", List.of())

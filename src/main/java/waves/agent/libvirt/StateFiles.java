@@ -26,6 +26,7 @@ import waves.agent.storage.RealPath;
  */
 final class StateFiles {
   private final Notes notes;
+  private final StatePlaces places;
 
   /** By VM, since libvirt holds back the definition of a guest that arrives. */
   private final Map<String, Set<Path>> arriving = new ConcurrentHashMap<>();
@@ -34,7 +35,8 @@ final class StateFiles {
     void run() throws IOException;
   }
 
-  StateFiles(Notes notes) {
+  StateFiles(Notes notes, StatePlaces places) {
+    this.places = places;
     this.notes = notes;
   }
 
@@ -127,8 +129,12 @@ final class StateFiles {
         .allMatch(name -> StorageProbe.answers(RealPath.parse(name)) && places.isShared(name));
   }
 
-  private static Set<Path> namedBy(List<Element> definitions) {
-    return names(definitions).stream().map(RealPath::followed).collect(Collectors.toSet());
+  private Set<Path> namedBy(List<Element> definitions) {
+    List<String> names = new ArrayList<>(names(definitions));
+    for (Element domain : definitions) {
+      places.unnamedNvram(domain).map(LibvirtFiles::text).ifPresent(names::add);
+    }
+    return names.stream().map(RealPath::followed).collect(Collectors.toSet());
   }
 
   /** The paths of the NVRAM, TPM state and memory files that these definitions name. */

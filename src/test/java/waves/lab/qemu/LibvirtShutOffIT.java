@@ -36,6 +36,8 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
+import waves.agent.ceph.PoolSettings;
+import waves.agent.ceph.RbdPool;
 import waves.agent.hypervisor.ChangeCheck;
 import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.Ending;
@@ -50,6 +52,7 @@ import waves.agent.hypervisor.Recovery;
 import waves.agent.hypervisor.ShutOffGuests;
 import waves.agent.libvirt.Domain;
 import waves.agent.libvirt.Libvirt;
+import waves.agent.libvirt.PoolAccess;
 import waves.control.proto.SetAside;
 
 /** Moves shut-off and saved domains between two real daemons, while their owner uses virsh. */
@@ -299,6 +302,25 @@ final class LibvirtShutOffIT {
     assertThat(destination.owns(vm, attempt)).isFalse();
     destination.settle(vm, attempt, Ending.TURNED_BACK);
     assertStarts("b");
+  }
+
+  /** A shut-off guest's move starts no QEMU that would show that its new image is out of reach. */
+  @Test
+  void aHostTakesAnRbdNamespaceForReachableOnlyIfItsQemuWouldBeToldIt() throws IOException {
+    Path xml =
+        Files.writeString(
+            root.resolve("rbd.xml"),
+            """
+            <domain type='qemu'><name>rbd</name><memory>32768</memory><os><type>hvm</type></os>
+            <devices><disk type='network'><source protocol='rbd' name='vms/tenant/db'/>
+            <target dev='vda'/></disk></devices></domain>
+            """);
+    boolean losesIt = virsh("b", "domxml-to-native", "qemu-argv", "" + xml).contains("tenant/db");
+    var access = new PoolAccess(LibvirtDaemon.socket(hosts.daemon("b").home));
+    assertThat(new RbdPool(PoolSettings.parse("rbd:vms/tenant,mon=m"), access).isOutOfGuestsReach())
+        .isEqualTo(losesIt);
+    assertThat(new RbdPool(PoolSettings.parse("rbd:vms,mon=m"), access).isOutOfGuestsReach())
+        .isFalse();
   }
 
   @Test
