@@ -22,6 +22,7 @@ record QemuMigrationSettings(List<String> capabilities, Map<String, JsonNode> pa
           "cpu-throttle-tailslow",
           "throttle-trigger-threshold",
           Multifd.PARAMETER,
+          Multifd.EMPTY_PAGES,
           "multifd-compression");
 
   static QemuMigrationSettings read(QemuCommands qmp) throws IOException {

@@ -16,7 +16,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import waves.agent.qemu.BlockGraph;
 import waves.agent.qemu.DiskLatches;
+import waves.agent.qemu.ImageDescriptions;
 import waves.agent.qemu.QemuCommands;
 
 /**
@@ -56,11 +58,7 @@ final class Bitmaps implements WriteTracker {
     SnapshotGuard.raise(exports.qmp());
     var bitmaps = new Bitmaps(exports.qmp(), drives);
     for (Drive drive : drives) {
-      if (drive.disk().getAsFile()) {
-        addEmpty(exports.qmp(), mark(drives, drive), drive, drive.tracked());
-      } else {
-        markLastBlock(exports, drive, mark(drives, drive));
-      }
+      markLastBlock(exports, drive, mark(drives, drive));
     }
     bitmaps.add(name(bitmaps.next), null, false);
     return bitmaps;
@@ -71,8 +69,7 @@ final class Bitmaps implements WriteTracker {
    * image's path. A checkpoint holds only while each disk has its own.
    *
    * <p>QEMU records nothing when a disk shrinks, so one that has grown again would pass for
-   * unchanged. This bitmap has only the bit of the last block, which it loses then. A file that is
-   * copied byte for byte needs no such bit: what QEMU cuts off it is not in use.
+   * unchanged. This bitmap has only the bit of the last block, which it loses then.
    */
   private static String mark(List<Drive> drives, Drive drive) {
     return MARK + drives.indexOf(drive) + "-" + Folders.key(drive.disk().getPath());
@@ -80,8 +77,7 @@ final class Bitmaps implements WriteTracker {
 
   private static boolean isMarked(JsonNode node, List<Drive> drives, Drive drive) {
     return find(node, mark(drives, drive))
-        .filter(mark ->
-            mark.path("count").asLong() > 0 || drive.sizeBytes() == 0 || drive.disk().getAsFile())
+        .filter(mark -> mark.path("count").asLong() > 0 || drive.trackedBytes() == 0)
         .isPresent();
   }
 
@@ -97,13 +93,14 @@ final class Bitmaps implements WriteTracker {
     QemuCommands qmp = exports.qmp();
     String empty = DiskLatches.BITMAP_HOLDER + "end";
     qmp.call(
-        "blockdev-add", Map.of("driver", "null-co", "node-name", empty, "size", drive.sizeBytes()));
+        "blockdev-add",
+        Map.of("driver", "null-co", "node-name", empty, "size", drive.trackedBytes()));
     // A merge between unlike bitmaps touches only the memory of the bits that are set.
     change(
         qmp,
         "add",
         Map.of("node", empty, "name", mark, "granularity", granularityBytes(drive) / 2));
-    if (drive.sizeBytes() > 0) {
+    if (drive.trackedBytes() > 0) {
       exports.writeLastByte(empty, drive);
     }
     copy(qmp, mark, drive, empty, drive.tracked());
@@ -195,6 +192,28 @@ final class Bitmaps implements WriteTracker {
         .flatMap(node -> node.path("dirty-bitmaps").findValuesAsText("name").stream())
         .noneMatch(name -> name.matches(OWN))) {
       SnapshotGuard.lower(qmp);
+    }
+  }
+
+  /**
+   * Agents of an earlier release tracked a qcow2 image on the node of its file, where a bitmap can
+   * make QEMU abort. Their seeds are checked by hashes instead.
+   */
+  static void removeFromQcow2Files(ImageDescriptions images, QemuCommands qmp) throws IOException {
+    Map<String, JsonNode> nodes = Drive.nodes(images.layout(qmp));
+    var graph = new BlockGraph(qmp);
+    Set<String> files = new HashSet<>();
+    for (var image : nodes.entrySet()) {
+      if (image.getValue().path("drv").asText().equals("qcow2")
+          && graph.child(image.getKey(), "file") instanceof String file
+          && nodes.get(file) instanceof JsonNode node
+          && node.findValuesAsText("name").stream().anyMatch(name -> name.matches(OWN))) {
+        files.add(file);
+      }
+    }
+    if (!files.isEmpty()) {
+      images.forget();
+      removeAllBut(qmp, Set.of(), Maps.filterKeys(Drive.nodes(qmp), files::contains));
     }
   }
 

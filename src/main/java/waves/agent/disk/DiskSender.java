@@ -97,7 +97,8 @@ final class DiskSender implements Outflow {
    *
    * @param mayStall the guest has a network disk, whether or not that one is copied
    */
-  record Qemu(QemuCommands qmp, Path socket, boolean mayStall, Closeable release) {}
+  record Qemu(
+      QemuCommands qmp, Path socket, boolean mayStall, TrackedImages images, Closeable release) {}
 
   final long transfer;
   private final boolean moves;
@@ -212,6 +213,7 @@ final class DiskSender implements Outflow {
     private final IdleDisks idle;
     private final @Nullable Exports exports;
     private final WriteTracker bitmaps;
+    private final TrackedImages images;
     private final ReadOnlySender readOnly;
     private final long fingerprint;
     private final SeedIndexer index;
@@ -251,14 +253,18 @@ final class DiskSender implements Outflow {
       if (disks.qemu instanceof Qemu qemu) {
         awaitGuestsRequests(qemu.qmp);
         exports = Exports.open(qemu.qmp, qemu.socket);
-        from = from.filter(Bitmaps.checkpoints(qemu.qmp, all.drives(), transfer)::containsKey);
-        Bitmaps exact =
+        images = qemu.images;
+        from =
+            from.filter(_ -> images.cover(all.drives()))
+                .filter(Bitmaps.checkpoints(qemu.qmp, all.drives(), transfer)::containsKey);
+        WriteTracker exact =
             from.isPresent()
-                ? Bitmaps.resume(qemu.qmp, all.drives(), from.get())
-                : Bitmaps.begin(exports, all.drives());
+                ? images.resume(exports, all.drives(), from.get())
+                : images.begin(exports, all.drives());
         bitmaps = mayStall ? new CountedWrites(exact, qemu.qmp, all.drives()) : exact;
       } else {
         exports = null;
+        images = new TrackedImages();
         bitmaps = WriteTracker.NONE;
       }
       long ownBytes = all.dataBytes() - files.stream().mapToLong(OfferedFile::getLengthBytes).sum();
@@ -446,28 +452,32 @@ final class DiskSender implements Outflow {
     /** A file that no QEMU writes is in the first pass alone. */
     private void sendFile(int i, Belonging file, @Nullable Drive drive, long base)
         throws IOException {
-      Nbd marks = null;
-      if (round != Checkpoint.ALL && drive == null) {
+      boolean isWhole = round == Checkpoint.ALL;
+      if (!isWhole && drive == null) {
         return;
-      } else if (round != Checkpoint.ALL && drive != null) {
-        Exports server = requireNonNull(exports);
-        awaitGuestsRequests(server.qmp());
-        marks =
-            server.serveMarks(
-                i,
-                drive,
-                round,
-                () -> {
-                  rest(MOVE_ROUND_EVERY);
-                  meter.looked(bitmaps.estimateDirtyBytes());
-                  awaitGuestsRequests(server.qmp());
-                });
       }
-      try (var original =
-          new OriginalFile(file, marks, drive != null && drive.file().bypassesCache())) {
-        stream.put(DiskRecord.LENGTH, number(base), number(original.lengthBytes));
-        while (position < base + original.lengthBytes) {
-          send(original, base, original.status(position - base, original.lengthBytes));
+      TrackedImage image = drive != null && drive.isTrackedByItsTables() ? images.of(drive) : null;
+      Nbd marks = null;
+      if (!isWhole && drive != null) {
+        Exports server = requireNonNull(exports);
+        if (image != null && !isLastRound) { // By then QEMU has flushed the image, to give it up.
+          awaitGuestsRequests(server.qmp());
+          server.flush(drive);
+        }
+        awaitGuestsRequests(server.qmp());
+        marks = server.serveMarks(i, drive, round);
+        if (image != null) {
+          try (Closeable _ = marks::disconnect) {
+            image.follow(marks, isLastRound);
+          }
+          marks = null;
+        }
+      }
+      var bytes = new OriginalFile(file, marks, drive != null && drive.file().bypassesCache());
+      try (Original original = image == null ? bytes : image.over(bytes, isWhole)) {
+        stream.put(DiskRecord.LENGTH, number(base), number(bytes.lengthBytes));
+        while (position < base + bytes.lengthBytes) {
+          send(original, base, original.status(position - base, bytes.lengthBytes));
         }
       }
     }

@@ -12,9 +12,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import waves.agent.kinds.Copying;
+import waves.agent.kinds.ProvedKinds;
+import waves.agent.kinds.Trait;
 import waves.agent.qemu.BlockGraph;
 import waves.agent.qemu.QemuCommands;
-import waves.agent.qemu.QemuVersion;
 import waves.control.proto.GuestDisk;
 import waves.control.proto.Qcow2Options;
 
@@ -28,7 +30,7 @@ import waves.control.proto.Qcow2Options;
  * @param mayCopyOnRead whether it is a {@code -drive} with a backing image
  * @param qcow2 null for any other format
  * @param file the node of the image's own file
- * @param flatteningObstacle why a copy of only what the guest can read would not do, or empty
+ * @param traits decide in which ways it may be copied
  */
 record Drive(
     GuestDisk disk,
@@ -39,13 +41,18 @@ record Drive(
     boolean mayCopyOnRead,
     @Nullable Qcow2Options qcow2,
     FileNode file,
-    String flatteningObstacle) {
+    List<Trait> traits) {
   /**
    * The block node of a file.
    *
    * @param bypassesCache whether QEMU writes it with {@code O_DIRECT}
    */
-  record FileNode(String name, long dataBytes, boolean bypassesCache, boolean ignoresFlushes) {}
+  record FileNode(
+      String name,
+      long lengthBytes,
+      long dataBytes,
+      boolean bypassesCache,
+      boolean ignoresFlushes) {}
 
   static final Set<String> FORMATS = Set.of("raw", "qcow2");
 
@@ -75,6 +82,7 @@ record Drive(
               instanceof Location(String store, ImageStore images, String path)) {
         String format = node.equals(file) ? "raw" : image.path("drv").asText();
         long sizeBytes = sizeBytesOf(device.path("inserted"));
+        List<Trait> traits = OpenTraits.of(qmp, device, image, leaf, format);
         GuestDisk.Builder disk =
             GuestDisk.newBuilder()
                 .setName(name(device))
@@ -82,7 +90,7 @@ record Drive(
                 .setSizeBytes(sizeBytes)
                 .setStore(store)
                 .setPath(path)
-                .setObstacle(obstacle(qmp, device, image, format));
+                .setObstacle(ProvedKinds.obstacle(traits, Copying.FLAT_LIVE));
         if (images instanceof ServedImages served) {
           ServedImages.Survey found = served.survey(path, ServedImages.User.ITS_GUEST);
           disk.setDataBytes(Math.min(sizeBytes, inSteps(Math.min(sizeBytes, found.dataBytes()))));
@@ -91,10 +99,6 @@ record Drive(
           }
         } else {
           disk.setDataBytes(dataBytes(chainOf(device), sizeBytes));
-        }
-        String flattening = disk.getObstacle().isEmpty() ? flatteningObstacle(device, image) : "";
-        if (!flattening.isEmpty()) {
-          disk.setObstacle(flattening);
         }
         if (!store.isEmpty()) {
           disk.setPathInFolder(images.nameOf(disk.getPath()));
@@ -111,10 +115,11 @@ record Drive(
                 format.equals("qcow2") ? optionsOf(image.path("image")) : null,
                 new FileNode(
                     file,
+                    leaf.at("/image/virtual-size").asLong(),
                     inSteps(leaf.at("/image/actual-size").asLong()),
                     leaf.at("/cache/direct").asBoolean(),
                     leaf.at("/cache/no-flush").asBoolean()),
-                flattening));
+                traits));
       }
     }
     return drives;
@@ -179,29 +184,57 @@ record Drive(
     }
   }
 
+  /** The same disk, with what only its guest's definitions tell. */
+  Drive with(Map<String, List<Trait>> definedByPath) {
+    List<Trait> defined = definedByPath.getOrDefault(disk.getPath(), List.of());
+    List<Trait> all = Stream.concat(traits.stream(), defined.stream()).toList();
+    String obstacle = ProvedKinds.obstacle(all, Copying.FLAT_LIVE);
+    GuestDisk judged = obstacle.isEmpty() ? disk : disk.toBuilder().setObstacle(obstacle).build();
+    return new Drive(judged, top, node, hasDataFile, hasBacking, mayCopyOnRead, qcow2, file, all);
+  }
+
+  /** Whether it holds more than its guest can read, and so must be copied byte for byte. */
+  boolean needsItsFile() {
+    return !ProvedKinds.allow(traits, Copying.FLAT_LIVE)
+        && ProvedKinds.allow(traits, Copying.BYTES_LIVE);
+  }
+
   /** The same disk, to be copied byte for byte. {@code obstacle} is its file's, or empty. */
   Drive asFile(String obstacle) {
-    boolean isBarred = flatteningObstacle.isEmpty() && !disk.getObstacle().isEmpty();
+    String own = ProvedKinds.obstacle(traits, Copying.BYTES_LIVE);
     GuestDisk whole =
         disk.toBuilder()
             .setAsFile(true)
             .setDataBytes(file.dataBytes)
             .clearBacking()
-            .setObstacle(isBarred ? disk.getObstacle() : obstacle)
+            .setObstacle(own.isEmpty() ? obstacle : own)
             .build();
-    return new Drive(whole, top, node, hasDataFile, hasBacking, false, null, file, "");
+    return new Drive(whole, top, node, hasDataFile, hasBacking, false, null, file, traits);
   }
 
-  /** The node on which the writes are tracked that the copy needs. */
+  /** Whether it is a qcow2 image that is copied byte for byte. See {@link Qcow2Changes}. */
+  boolean isTrackedByItsTables() {
+    return disk.getAsFile() && disk.getFormat().equals("qcow2");
+  }
+
+  /** The node on which the writes are tracked. No write may fall beyond its end. */
   String tracked() {
-    return disk.getAsFile() ? file.name : node;
+    return isTrackedAsFile() ? file.name : node;
+  }
+
+  long trackedBytes() {
+    return isTrackedAsFile() ? file.lengthBytes : sizeBytes();
+  }
+
+  private boolean isTrackedAsFile() {
+    return disk.getAsFile() && !isTrackedByItsTables();
   }
 
   /** Whether a device's node and this image's, as QEMU now describes them, are still this disk. */
   boolean isStill(JsonNode device, JsonNode image) {
     return sizeBytesOf(device) == sizeBytes()
         && underFilters(device.path("image")).path("filename").equals(image.at("/image/filename"))
-        && (disk.getAsFile() || leftBehind(image).isEmpty());
+        && (disk.getAsFile() || ProvedKinds.allow(OpenTraits.stored(image), Copying.FLAT_LIVE));
   }
 
   static Map<String, JsonNode> nodes(QemuCommands qmp) throws IOException {
@@ -250,64 +283,6 @@ record Drive(
   static long inSteps(long bytes) {
     long step = Math.max(1, Long.highestOneBit(bytes) / STEPS);
     return Math.ceilDiv(bytes, step) * step;
-  }
-
-  /**
-   * A flattened copy has what the guest can read, so all else that an image holds is in its way.
-   */
-  private static String flatteningObstacle(JsonNode device, JsonNode image) {
-    return device.path("inserted").findValues("encrypted").stream().anyMatch(JsonNode::asBoolean)
-        ? "it is encrypted, and its copy would not be"
-        : leftBehind(image);
-  }
-
-  private static String obstacle(QemuCommands qmp, JsonNode device, JsonNode image, String format)
-      throws IOException {
-    JsonNode top = device.path("inserted");
-    if (!FORMATS.contains(format) && !format.equals("luks")) {
-      return "its format is %s, and only raw and qcow2 move".formatted(format);
-    } else if (top.path("drv").asText().equals("copy-before-write")) {
-      return "it is being backed up; it can move once that has ended";
-    } else if (!top.path("node-name").equals(image.path("node-name"))
-        && !isUnderFilters(top.path("image"), image.path("image"))) {
-      return "its image lies within another";
-    } else if (mayChangeThreads(qmp)) {
-      return "it may have an I/O thread, with which a copy can crash QEMU before 8.2.3";
-    }
-    return isShared(qmp, device) ? "other guests may write it too" : "";
-  }
-
-  /** Before its commit 9c707525cb, QEMU aborts if an export changes threads as a request begins. */
-  private static boolean mayChangeThreads(QemuCommands qmp) throws IOException {
-    return !QemuVersion.of(qmp.call("query-version")).isAtLeast(8, 2, 3)
-        && !qmp.call("query-iothreads").isEmpty();
-  }
-
-  private static String leftBehind(JsonNode image) {
-    // An RBD image's snapshots are in its survey, which is more recent than QEMU's description.
-    if (image.path("image").has("snapshots") && !image.path("drv").asText().equals("rbd")) {
-      return "its internal snapshots would be left behind; it can move once they are deleted";
-    }
-    return image.path("dirty-bitmaps").findValues("persistent").stream()
-            .anyMatch(JsonNode::asBoolean)
-        ? "its stored bitmaps, as of checkpoints, would be left behind; it can move once they are"
-            + " deleted"
-        : "";
-  }
-
-  private static boolean isUnderFilters(JsonNode top, JsonNode image) {
-    return underFilters(top).path("format").equals(image.path("format"))
-        && underFilters(top).path("virtual-size").equals(image.path("virtual-size"));
-  }
-
-  private static boolean isShared(QemuCommands qmp, JsonNode device) throws IOException {
-    try {
-      return qmp.call(
-              "qom-get", Map.of("path", device.path("qdev").asText(), "property", "share-rw"))
-          .asBoolean();
-    } catch (QemuCommands.Refusal noSuchProperty) {
-      return false;
-    }
   }
 
   long sizeBytes() {

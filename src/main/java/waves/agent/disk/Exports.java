@@ -154,7 +154,7 @@ record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
         throw e;
       }
     }
-    Nbd marks = marks(index, drive, round, drive.sizeBytes());
+    Nbd marks = serveMarks(index, drive, round);
     try {
       return new Served(connect(name, drive.node(), drive, Checkpoint.ALL), marks, null);
     } catch (IOException e) {
@@ -191,41 +191,31 @@ record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
     }
   }
 
-  private Nbd marks(int index, Drive drive, long round, long sizeBytes) throws IOException {
+  /** Serves only the blocks of a round, until {@link #removeAll}. */
+  Nbd serveMarks(int index, Drive drive, long round) throws IOException {
     String empty = DiskLatches.BITMAP_HOLDER + index;
     qmp.call(
         "blockdev-add",
-        Map.of("driver", "null-co", "node-name", empty, "size", sizeBytes, "read-only", true));
+        Map.of(
+            "driver",
+            "null-co",
+            "node-name",
+            empty,
+            "size",
+            drive.trackedBytes(),
+            "read-only",
+            true));
     Bitmaps.copy(qmp, Bitmaps.name(round), drive, drive.tracked(), empty);
     return connect(PREFIX + index + "-marks", empty, drive, round);
   }
 
-  /**
-   * Serves only the blocks of a round, for a disk whose file the agent reads itself. QEMU aborts if
-   * a file grows while its own bitmap is served, and copies a bitmap only to a node of the same
-   * size. So this tries until the file has kept its size for the length of three commands.
-   *
-   * @param beforeRetry may throw, to give that up
-   */
-  Nbd serveMarks(int index, Drive drive, long round, Workers.Task beforeRetry) throws IOException {
-    for (long sizeBytes = fileBytes(drive); ; sizeBytes = fileBytes(drive)) {
-      try {
-        return marks(index, drive, round, sizeBytes);
-      } catch (QemuCommands.Refusal refusal) {
-        if (fileBytes(drive) == sizeBytes) {
-          throw refusal;
-        }
-        qmp.call("blockdev-del", Map.of("node-name", DiskLatches.BITMAP_HOLDER + index));
-        beforeRetry.run();
-      }
+  /** Has QEMU write the tables of an image to its file, while the guest runs on. */
+  void flush(Drive drive) throws IOException {
+    Nbd image = connect(PREFIX + "flush", drive.node(), drive, Checkpoint.ALL);
+    try (Closeable _ = image::disconnect) {
+      image.flush();
     }
-  }
-
-  private long fileBytes(Drive drive) throws IOException {
-    if (Drive.nodes(qmp).get(drive.tracked()) instanceof JsonNode file) {
-      return file.at("/image/virtual-size").asLong();
-    }
-    throw drive.changed();
+    remove(qmp, PREFIX + "flush");
   }
 
   /**
@@ -309,7 +299,7 @@ record Exports(QemuCommands qmp, Path socket, boolean readsInactive) {
    */
   void writeLastByte(String empty, Drive drive) throws IOException {
     String name = PREFIX + "end";
-    long last = drive.sizeBytes() - 1;
+    long last = drive.trackedBytes() - 1;
     Map<String, Object> options = options(name, empty);
     options.putAll(Map.of("writable", true, ALLOW_INACTIVE, true));
     try {

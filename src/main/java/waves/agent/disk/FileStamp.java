@@ -28,9 +28,12 @@ record FileStamp(long device, long inode, long lengthBytes, FileTime written, Fi
         (FileTime) requireNonNull(found.get("ctime")));
   }
 
-  /** For a file that is being written: equal for as long as it is the same file. */
-  FileStamp identity() {
-    return new FileStamp(device, inode, 0, UNKNOWN, UNKNOWN);
+  /**
+   * For a file that is being written: equal for as long as it is the same file, and has the same
+   * {@code outline}, which takes the place of its length.
+   */
+  FileStamp identity(long outline) {
+    return new FileStamp(device, inode, outline, UNKNOWN, UNKNOWN);
   }
 
   /** For a file that only agents write, and to which they add links. */

@@ -7,6 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import waves.agent.disk.ServedImages.User;
+import waves.agent.kinds.Copying;
+import waves.agent.kinds.ProvedKinds;
+import waves.agent.kinds.Trait;
 import waves.agent.storage.Disk;
 import waves.control.proto.GuestDisk;
 
@@ -48,20 +51,32 @@ final class IdleDisks {
                 .setPath(image)
                 .setStore(store)
                 .setFormat("raw");
-        if (drive != null
-            && drive.plain()
-            && drive.chain().equals(List.of(new StoredDrive.Image(disk, "raw")))) {
+        String obstacle = drive == null ? "it is no disk's own image" : obstacle(drive.traits());
+        if (obstacle.isEmpty()) {
           measure(found, served);
         } else {
-          found.setObstacle(
-              "while its guest is shut off, a disk on a block device or in Ceph moves only if it is"
-                  + " a whole raw image that is neither encrypted nor shareable, and the guest has"
-                  + " no snapshots. Start the guest, which may then be paused");
+          found.setObstacle(obstacle);
         }
         disks.put(image, found.build());
       }
     }
     return List.copyOf(disks.values());
+  }
+
+  /** It advises a start only if the disk would then be copied. */
+  private static String obstacle(List<Trait> traits) {
+    if (ProvedKinds.allow(traits, Copying.VOLUME_IDLE)) {
+      return "";
+    }
+    String whileRunning =
+        ProvedKinds.obstacle(
+            traits.stream().filter(trait -> !trait.equals(Trait.SNAPSHOTS)).toList(),
+            Copying.FLAT_LIVE);
+    return whileRunning.isEmpty()
+        ? "while its guest is shut off, a disk on a block device or in Ceph moves only if it is"
+            + " a whole raw image, and the guest has no snapshots. Start the guest, which may then"
+            + " be paused"
+        : whileRunning;
   }
 
   private static void measure(GuestDisk.Builder disk, ServedImages store) throws IOException {

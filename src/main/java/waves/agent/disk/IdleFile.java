@@ -10,6 +10,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import waves.agent.kinds.Copying;
+import waves.agent.kinds.ProvedKinds;
+import waves.agent.kinds.Trait;
 import waves.agent.qemu.StorageProbe;
 import waves.agent.storage.RealPath;
 import waves.control.proto.GuestDisk;
@@ -48,9 +51,8 @@ record IdleFile(StoredDrive drive, Belonging file, GuestDisk disk, @Nullable Qco
         images.add(describe(image, known));
       }
       boolean flattens =
-          drive.plain()
+          ProvedKinds.allow(traitsOf(drive, images), Copying.FLAT_IDLE)
               && !(keepsChains && images.size() > 1)
-              && holdsOnlyWhatIsRead(images)
               && standsAlone(drive, file, files);
       found.add(of(drive, file, images, flattens, known));
     }
@@ -91,17 +93,27 @@ record IdleFile(StoredDrive drive, Belonging file, GuestDisk disk, @Nullable Qco
         : Json.MAPPER.missingNode();
   }
 
-  /** A damaged image is copied as it is, so that its owner can still repair it. */
-  private static boolean holdsOnlyWhatIsRead(List<JsonNode> images) {
-    JsonNode top = images.getFirst();
-    return !top.has("snapshots")
-        && !top.at("/format-specific/data").has("bitmaps")
-        && images.stream()
-            .allMatch(image ->
-                Drive.FORMATS.contains(image.path("format").asText())
-                    && !image.path("encrypted").asBoolean()
-                    && !image.at("/format-specific/data").has("data-file")
-                    && !image.at("/format-specific/data/corrupt").asBoolean());
+  private static List<Trait> traitsOf(StoredDrive drive, List<JsonNode> images) {
+    List<Trait> traits = new ArrayList<>(drive.traits());
+    if (images.getFirst().has("snapshots")) {
+      traits.add(Trait.SNAPSHOTS);
+    }
+    if (images.getFirst().at("/format-specific/data").has("bitmaps")) {
+      traits.add(Trait.BITMAPS);
+    }
+    for (JsonNode image : images) {
+      JsonNode header = image.at("/format-specific/data");
+      if (image.isMissingNode() || header.path("corrupt").asBoolean()) {
+        traits.add(Trait.DAMAGED);
+      }
+      if (image.path("encrypted").asBoolean()) {
+        traits.add(Trait.ENCRYPTED);
+      }
+      if (header.has("data-file")) {
+        traits.add(Trait.DATA_FILE);
+      }
+    }
+    return traits;
   }
 
   /** Whether no other image rests on it, and no other name or writer leads into its chain. */

@@ -133,8 +133,7 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps, Map<String, Str
     List<Belonging> found =
         finder.find(
             drives.stream()
-                .filter(drive ->
-                    !drive.flatteningObstacle().isEmpty() || (keepsChains && drive.hasBacking()))
+                .filter(drive -> drive.needsItsFile() || (keepsChains && drive.hasBacking()))
                 .map(drive -> drive.disk().getPath())
                 .collect(toSet()));
     List<IdleFile> idleFiles = IdleFile.among(stored, found, keepsChains, known);
@@ -247,7 +246,9 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps, Map<String, Str
     Map<String, FileStamp> stamps = new HashMap<>();
     for (Part part : parts) {
       if (part.file != null && part.drive != null) {
-        stamps.put(part.file.path(), FileStamp.of(RealPath.parse(part.file.path())).identity());
+        long outline = part.drive.isTrackedByItsTables() ? TrackedImage.outlineOf(part.drive) : 0;
+        stamps.put(
+            part.file.path(), FileStamp.of(RealPath.parse(part.file.path())).identity(outline));
       }
       for (String path : part.stillFiles().toList()) {
         stamps.put(path, FileStamp.of(RealPath.parse(path)));

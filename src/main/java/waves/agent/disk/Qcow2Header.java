@@ -2,14 +2,18 @@ package waves.agent.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import waves.agent.disk.Nbd.Extent;
 import waves.agent.storage.RealPath;
+import waves.site.Json;
 
 /**
  * What the header of a qcow2 image says of other files.
@@ -31,6 +35,8 @@ public record Qcow2Header(
   private static final int DATA_FILE = 1 << 2;
   private static final int HEADER_BYTES = 32 << 10;
   private static final int LONGEST_NAME = 1023;
+  private static final String OPTIONS = "json:";
+  private static final String LOCAL_DRIVERS = "file|host_device|host_cdrom|raw";
 
   /** Empty for a file that is no qcow or qcow2 image. */
   public static Optional<Qcow2Header> read(Path image) throws IOException {
@@ -84,6 +90,53 @@ public record Qcow2Header(
     return formats;
   }
 
+  /** The path of its backing image, if a {@code json:} name can open nothing but that one file. */
+  public String backingFile() {
+    JsonNode options = backingOptions();
+    List<String> paths = valuesOf("filename", options).toList();
+    return paths.size() == 1
+            && paths.getFirst().startsWith("/")
+            && valuesOf("driver", options).allMatch(driver -> driver.matches(LOCAL_DRIVERS))
+        ? paths.getFirst()
+        : backing;
+  }
+
+  /** Whether a {@code json:} name says more than a path would, as one with a range does. */
+  public boolean hasBackingOptions() {
+    JsonNode options = backingOptions();
+    return backing.startsWith(OPTIONS)
+        && (backingFile().equals(backing)
+            || valuesOf("driver|filename", options).count() != valuesOf(".*", options).count());
+  }
+
+  private JsonNode backingOptions() {
+    try {
+      return Json.MAPPER.readTree(
+          backing.startsWith(OPTIONS) ? backing.substring(OPTIONS.length()) : "{}");
+    } catch (JsonProcessingException malformed) {
+      return Json.MAPPER.missingNode();
+    }
+  }
+
+  /** At any depth, whether the options are nested or written as {@code file.driver}. */
+  private static Stream<String> valuesOf(String keys, JsonNode options) {
+    return options
+        .propertyStream()
+        .flatMap(option ->
+            option.getValue().isObject()
+                ? valuesOf(keys, option.getValue())
+                : Stream.of(option.getValue().asText())
+                    .filter(_ -> option.getKey().matches("(?s)(.*\\.)?(" + keys + ")")));
+  }
+
+  /**
+   * Whether the header lets its backing image be opened in this format and in no other that could
+   * name further files. libvirt calls a LUKS image raw, and writes {@code luks} into the header.
+   */
+  public boolean suitsBackingOf(String format) {
+    return backingFormat.equals(format) || backingFormat.matches("|raw|luks|file|host_device");
+  }
+
   /** The bytes that {@link #rebase} may change. */
   List<Extent> nameFields() {
     return List.of(new Extent(NAME_LENGTH_AT, Integer.BYTES), name);
@@ -113,9 +166,12 @@ public record Qcow2Header(
     }
     byte[] name = wanted.path().getBytes(UTF_8);
     if (header.hasDataFile
-        || (!wanted.format().isEmpty()
-            && !List.of("", wanted.format()).contains(header.backingFormat))) {
+        || (!wanted.format().isEmpty() && !header.suitsBackingOf(wanted.format()))) {
       throw new IOException("the header of %s names a file that has not come".formatted(place));
+    } else if (header.hasBackingOptions() && name.length > 0) {
+      throw new IOException(
+          "the header of %s gives options for its backing image, which would be lost"
+              .formatted(place));
     } else if (header.leadsTo(place, wanted.path())) {
       return;
     } else if (name.length > LONGEST_NAME

@@ -41,6 +41,7 @@ import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.hypervisor.References;
+import waves.agent.kinds.Trait;
 import waves.agent.qemu.ImageDescriptions;
 import waves.agent.qemu.Polling;
 import waves.agent.qemu.QemuCommands;
@@ -114,6 +115,11 @@ public final class QemuDiskMoves implements DiskMoves {
       return Map.of();
     }
 
+    /** By their paths, what a running guest's definitions say of the disks that it writes. */
+    default Map<String, List<Trait>> definedTraits(String vm) throws IOException {
+      return Map.of();
+    }
+
     /** Whether the guest's definitions will follow if one of its disks gets another name. */
     default boolean mayRename(String vm) throws IOException {
       return false;
@@ -169,6 +175,7 @@ public final class QemuDiskMoves implements DiskMoves {
   /** By VM, the latest attempt that this agent has itself sent, until that is settled. */
   private final Map<String, Long> sentAttempts = new ConcurrentHashMap<>();
 
+  private final Map<String, TrackedImages> tracked = new ConcurrentHashMap<>();
   private final Map<String, DiskReceiver> receivers = new ConcurrentHashMap<>();
   private final Map<Long, List<MovedDisk>> arriving = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<Listing>> looks = new HashMap<>();
@@ -280,6 +287,9 @@ public final class QemuDiskMoves implements DiskMoves {
     QemuCommands qmp = monitorUnlessShutOff(vm);
     ImageDescriptions images = qemus.images(vm);
     boolean hasDrives = qmp != null && Drive.anyIsIn(folders, images.layout(qmp));
+    if (qmp != null && hasDrives) {
+      Bitmaps.removeFromQcow2Files(images, qmp);
+    }
     return manifest(
         vm, qmp != null && hasDrives ? Drive.read(images.recent(qmp), folders) : List.of(), false);
   }
@@ -290,8 +300,9 @@ public final class QemuDiskMoves implements DiskMoves {
           boolean isShutOff = drives.isEmpty() && qemus.isShutOff(vm);
           List<StoredDrive> stored = isShutOff ? qemus.storedDrives(vm) : List.of();
           boolean mayBeServed = !(folders.pools().isEmpty() && folders.devices().isEmpty());
+          Map<String, List<Trait>> defined = drives.isEmpty() ? Map.of() : qemus.definedTraits(vm);
           return Manifest.of(
-              drives,
+              drives.stream().map(drive -> drive.with(defined)).toList(),
               stored,
               isShutOff && mayBeServed ? idleDisks.among(qemus.storedDisks(vm), stored) : List.of(),
               unflattenable -> qemus.belongings(vm, unflattenable),
@@ -459,7 +470,11 @@ public final class QemuDiskMoves implements DiskMoves {
         qmp == null || manifest.drives().isEmpty()
             ? null
             : new DiskSender.Qemu(
-                qmp, qemus.diskSocket(vm), qemus.images(vm).mayStall(), () -> release(vm, qmp)),
+                qmp,
+                qemus.diskSocket(vm),
+                qemus.images(vm).mayStall(),
+                tracked.computeIfAbsent(vm, _ -> new TrackedImages()),
+                () -> release(vm, qmp)),
         folders,
         idleDisks,
         indexer,
@@ -902,6 +917,9 @@ public final class QemuDiskMoves implements DiskMoves {
           }
           endSending(transfer);
           chains.forget(transfer);
+          if (!senders.containsKey(vm) && tracked.remove(vm) instanceof TrackedImages images) {
+            images.forget();
+          }
           if (qemus.monitor(vm).map(qemus.images(vm)::probing).orElse(null)
                   instanceof QemuCommands qmp
               && !senders.containsKey(vm)) {

@@ -1,6 +1,7 @@
 package waves.agent.disk;
 
 import java.util.List;
+import waves.agent.kinds.Trait;
 import waves.agent.storage.Disk;
 
 /**
@@ -9,9 +10,9 @@ import waves.agent.storage.Disk;
  * @param name what its QEMU would call the device. A transfer goes by that name, so its seed is
  *     still of use once the guest has been started or shut down
  * @param chain from the top image down
- * @param plain whether the definition needs nothing of these images but what the guest reads
+ * @param traits all that its guest's definition, its snapshots and its chain say of it
  */
-public record StoredDrive(String name, List<Image> chain, boolean plain) {
+public record StoredDrive(String name, List<Image> chain, List<Trait> traits) {
   /** One image, with the format in which QEMU would open it. */
   public record Image(Disk file, String format) {}
 

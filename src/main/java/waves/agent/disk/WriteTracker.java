@@ -45,6 +45,9 @@ interface WriteTracker {
   /** Begins to record for a checkpoint, with the writes that no round has taken yet. */
   void add(Checkpoint point) throws IOException;
 
-  /** Drops all that neither these checkpoints nor the next round need. */
+  /**
+   * Drops all that neither these checkpoints nor the next round need. The destination has confirmed
+   * the first of them.
+   */
   void keepOnly(List<Checkpoint> points) throws IOException;
 }

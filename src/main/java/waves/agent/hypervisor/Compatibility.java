@@ -10,7 +10,7 @@ import waves.control.proto.CpuAnswer;
 /** Tells before any move which destinations can take a guest. Its calls change nothing. */
 public interface Compatibility extends Capability {
   /** The latest {@link Requirement#format} that this release can read. */
-  int FORMAT = 2;
+  int FORMAT = 3;
 
   /** Which of a guest's moves a requirement concerns. */
   enum Way {

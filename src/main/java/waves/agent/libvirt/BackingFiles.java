@@ -1,36 +1,32 @@
 package waves.agent.libvirt;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import waves.agent.disk.ImageFormats;
 import waves.agent.disk.Qcow2Header;
 import waves.agent.qemu.StorageProbe;
 import waves.agent.storage.Disk;
 import waves.agent.storage.RealPath;
-import waves.site.Json;
 
 /**
  * Reads the backing files of an image that no QEMU has open from their headers, as libvirt will.
  */
 final class BackingFiles {
-  private static final String OPTIONS = "json:";
-
   /** libvirt's own limit, which also ends a loop. */
   private static final int MOST_IMAGES = 200;
 
-  private static final Pattern LOCAL_DRIVER = Pattern.compile("file|host_device|host_cdrom|raw");
-
-  /** A backing image, with the format that libvirt will open it in. */
-  record Image(Disk file, String format) {}
+  /**
+   * A backing image, with the format that libvirt will open it in.
+   *
+   * @param hasOptions the header above it says more of it than its path, such as a range
+   */
+  record Image(Disk file, String format, boolean hasOptions) {}
 
   private BackingFiles() {}
 
@@ -47,7 +43,7 @@ final class BackingFiles {
     List<Image> chain = new ArrayList<>();
     Disk above = top;
     while (chain.size() + 1 < MOST_IMAGES && headerOf(above) instanceof Qcow2Header header) {
-      String name = fileInOptions(header.backing()).orElse(header.backing());
+      String name = header.backingFile();
       if (name.isEmpty() || name.contains("\0")) {
         break;
       }
@@ -56,9 +52,9 @@ final class BackingFiles {
           name.matches("[\\w+]+:.*")
               ? new Disk("?", List.of(), name, "", true)
               : Disk.file(name.startsWith("/") ? name : folder + name, true);
-      String format = header.backingFormat();
+      String format = header.backingFormat().replaceFirst("^(file|host_device)$", "raw");
       chain.add(
-          new Image(above, !format.isEmpty() ? format : headerOf(above) == null ? "raw" : "qcow2"));
+          new Image(above, format.isEmpty() ? probe(above) : format, header.hasBackingOptions()));
       if (format.equals("raw")) {
         break;
       }
@@ -66,34 +62,24 @@ final class BackingFiles {
     return chain;
   }
 
-  /** The path in a {@code json:} name, if its options can open nothing but that one file. */
-  private static Optional<String> fileInOptions(String name) {
-    if (!name.startsWith(OPTIONS)) {
-      return Optional.empty();
-    }
+  /** As libvirt does for an image of no stated format. */
+  private static String probe(Disk image) throws IOException {
     try {
-      JsonNode options = Json.MAPPER.readTree(name.substring(OPTIONS.length()));
-      List<String> paths = valuesOf("filename", options).toList();
-      return paths.size() == 1
-              && valuesOf("driver", options).allMatch(LOCAL_DRIVER.asMatchPredicate())
-          ? Optional.of(paths.getFirst()).filter(path -> path.startsWith("/"))
-          : Optional.empty();
-    } catch (JsonProcessingException malformed) {
-      return Optional.empty();
+      return fileOf(image) instanceof Path path ? ImageFormats.probe(path) : "raw";
+    } catch (FileSystemException hidden) {
+      return "raw"; // Nothing is copied from a file that the agent cannot read.
     }
-  }
-
-  /** At any depth, whether the options are nested or written as {@code file.driver}. */
-  private static Stream<String> valuesOf(String key, JsonNode options) {
-    return Stream.concat(
-        options
-            .propertyStream()
-            .filter(option -> ("." + option.getKey()).endsWith("." + key))
-            .map(option -> option.getValue().asText()),
-        options.valueStream().flatMap(inner -> valuesOf(key, inner)));
   }
 
   private static @Nullable Qcow2Header headerOf(Disk image) throws IOException {
+    try {
+      return fileOf(image) instanceof Path path ? Qcow2Header.read(path).orElse(null) : null;
+    } catch (FileSystemException hidden) {
+      return null;
+    }
+  }
+
+  private static @Nullable Path fileOf(Disk image) throws IOException {
     if (!image.hasPath() || !image.name().startsWith("/")) {
       return null;
     }
@@ -101,10 +87,6 @@ final class BackingFiles {
     if (!StorageProbe.answers(path)) {
       throw new IOException("the storage of " + path + " does not answer");
     }
-    try {
-      return Files.isRegularFile(path) ? Qcow2Header.read(path).orElse(null) : null;
-    } catch (FileSystemException hidden) {
-      return null;
-    }
+    return Files.isRegularFile(path) ? path : null;
   }
 }

@@ -20,6 +20,9 @@ import org.w3c.dom.Element;
 import waves.agent.disk.Belonging;
 import waves.agent.disk.Folders;
 import waves.agent.disk.Qcow2Header;
+import waves.agent.kinds.Copying;
+import waves.agent.kinds.ProvedKinds;
+import waves.agent.kinds.Trait;
 import waves.agent.qemu.StorageProbe;
 import waves.agent.storage.Disk;
 import waves.agent.storage.RealPath;
@@ -56,6 +59,7 @@ final class Belongings {
   private final Map<String, Layer> layers = new LinkedHashMap<>();
   private final Map<String, Layer> beneath = new HashMap<>();
   private final SetMultimap<String, String> names = LinkedHashMultimap.create();
+  private final SetMultimap<String, Trait> traits = LinkedHashMultimap.create();
   private final Map<String, String> obstacles = new HashMap<>();
   private final Set<String> written = new HashSet<>();
   private final Set<String> own = new HashSet<>();
@@ -147,8 +151,8 @@ final class Belongings {
       Disk file = DomainDisks.asFarAsKnown(reference.file(), libvirt);
       chain.add(new Layer(keyOf(file), file, reference.format(), reference));
       names.put(chain.getLast().key, reference.file().words());
-      if (Xml.child(reference.element(), "shareable") != null && !file.readOnly()) {
-        obstacles.put(chain.getLast().key, "other guests may write it too");
+      if (reference.isImage() && !file.readOnly()) {
+        traits.putAll(chain.getLast().key, DefinedTraits.of(reference.element()));
       }
     }
     Layer last = chain.getLast();
@@ -238,20 +242,29 @@ final class Belongings {
         obstacles.containsKey(layer.key) ? obstacles.get(layer.key) : obstacle(layer, lower));
   }
 
-  private static String obstacle(Layer layer, @Nullable Layer lower) throws IOException {
-    if (!layer.format.matches("raw|qcow2")) {
-      return "its format is %s, and only raw and qcow2 move. Convert it with `qemu-img convert`"
-          .formatted(layer.format);
-    } else if (lower != null && !(lower.file.hasPath() && lower.file.name().startsWith("/"))) {
+  private String obstacle(Layer layer, @Nullable Layer lower) throws IOException {
+    if (lower != null && !(lower.file.hasPath() && lower.file.name().startsWith("/"))) {
       return "it rests on %s, which is no file. Merge the two with `virsh blockpull`"
           .formatted(lower.file.words());
     }
+    List<Trait> all = new ArrayList<>(traits.get(layer.key));
+    all.add(Trait.Aspect.FORMAT.is(layer.format));
     try {
-      return Qcow2Header.read(RealPath.parse(layer.file.name()))
-              .filter(header -> layer.format.equals("qcow2") && header.hasDataFile())
-              .isPresent()
-          ? "it keeps its data in a second file. Join the two with `qemu-img convert`"
-          : "";
+      if (Qcow2Header.read(RealPath.parse(layer.file.name())).orElse(null)
+              instanceof Qcow2Header header
+          && layer.format.equals("qcow2")) {
+        if (header.hasDataFile()) {
+          all.add(Trait.DATA_FILE);
+        }
+        if (lower != null && header.hasBackingOptions()) {
+          all.add(Trait.BACKING_OPTIONS);
+        }
+        if (lower != null && !header.suitsBackingOf(lower.format)) {
+          return "its header calls its backing image %s, and its definition %s. Correct the header with `qemu-img rebase -u -F`"
+              .formatted(header.backingFormat(), lower.format);
+        }
+      }
+      return ProvedKinds.obstacle(all, Copying.BYTES_IDLE);
     } catch (AccessDeniedException closed) {
       return "the agent may not read it. Give the agent CAP_DAC_READ_SEARCH, or the file's group";
     }

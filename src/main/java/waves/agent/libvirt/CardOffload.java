@@ -58,7 +58,7 @@ record CardOffload(TapOffload offload) implements Need {
 
   @Override
   public int format() {
-    return 2;
+    return 3;
   }
 
   @Override

@@ -48,7 +48,8 @@ record Cpu(String type, String arch, String machine, String xml) implements Need
         : named;
   }
 
-  private static Cpu of(Libvirt libvirt, Element root) throws IOException {
+  /** Of a guest that runs, or that ran when this definition was stored with its memory. */
+  static Cpu of(Libvirt libvirt, Element root) throws IOException {
     Platform platform = Platform.of(root);
     Element cpu = child(root, "cpu");
     Map<String, String> features = new LinkedHashMap<>();

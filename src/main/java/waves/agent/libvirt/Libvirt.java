@@ -1,6 +1,5 @@
 package waves.agent.libvirt;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.Closeable;
 import java.io.IOException;
@@ -10,7 +9,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuVersion;
-import waves.site.Json;
 
 /** A client of one libvirt daemon. */
 public final class Libvirt implements Closeable {
@@ -340,26 +337,7 @@ public final class Libvirt implements Closeable {
 
   /** The domain's monitor. Closing it closes this client. */
   public QemuCommands monitor(Domain domain) {
-    return new QemuCommands() {
-      @Override
-      public JsonNode call(String command, Map<String, ?> arguments) throws IOException {
-        String line =
-            Json.MAPPER.writeValueAsString(Map.of("execute", command, "arguments", arguments));
-        XdrReader reply =
-            Libvirt.this.call(Procedure.MONITOR_COMMAND, on(domain).string(line).integer(0));
-        return QemuCommands.result(Json.MAPPER.readTree(reply.string()), toString(), command);
-      }
-
-      @Override
-      public void close() {
-        Libvirt.this.close();
-      }
-
-      @Override
-      public String toString() {
-        return "the QEMU of " + domain.name();
-      }
-    };
+    return new DomainMonitor(this, domain);
   }
 
   @CanIgnoreReturnValue

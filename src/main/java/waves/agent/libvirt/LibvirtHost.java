@@ -45,6 +45,7 @@ import waves.agent.hypervisor.Leftovers;
 import waves.agent.hypervisor.PreCopyProgress;
 import waves.agent.hypervisor.References;
 import waves.agent.hypervisor.ShutOffGuests;
+import waves.agent.kinds.Trait;
 import waves.agent.libvirt.DefinitionMover.Label;
 import waves.agent.libvirt.DefinitionMover.Origin;
 import waves.agent.qemu.ImageDescriptions;
@@ -276,6 +277,11 @@ final class LibvirtHost extends DrivenHost
   @Override
   public List<StoredDrive> storedDrives(String vm) throws IOException {
     return StoredDrives.of(attachment.daemon, vm);
+  }
+
+  @Override
+  public Map<String, List<Trait>> definedTraits(String vm) throws IOException {
+    return DefinedTraits.byPath(attachment.daemon, vm, diskMoves.folders);
   }
 
   @Override

@@ -14,6 +14,7 @@ import waves.agent.libvirt.Libvirt.State;
 import waves.agent.qemu.Capabilities;
 import waves.agent.qemu.DiskLatches;
 import waves.agent.qemu.FlashWatch;
+import waves.agent.qemu.Multifd;
 import waves.agent.qemu.OutgoingMigration;
 import waves.agent.qemu.Pacing;
 import waves.agent.qemu.Polling;
@@ -79,6 +80,7 @@ final class LiveDeparture extends Departure {
           public void begin(boolean mayThrottle) throws IOException {
             // A libvirt that does not know the hold leaves it as it is, and any other turns it on.
             Capabilities.add(libvirt.monitor(domain), OutgoingMigration.HOLD);
+            Multifd.clearEmptyPages(libvirt.monitor(domain), multifdChannels());
             var _ =
                 new Phases(libvirt)
                     .perform(domain, cookie, socket, mayThrottle, isBegun, multifdChannels())

@@ -4,6 +4,8 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,7 +17,9 @@ import java.util.Set;
 import org.w3c.dom.Element;
 import waves.agent.disk.Belonging;
 import waves.agent.disk.Folders;
+import waves.agent.qemu.StorageProbe;
 import waves.agent.storage.Disk;
+import waves.agent.storage.RealPath;
 import waves.agent.storage.Volume;
 
 /**
@@ -47,6 +51,8 @@ record Needs(Need.Host source, Domain domain, List<Belonging> carried) {
     if (offered.isEmpty()) {
       needs.addAll(ofNextBoot(definitions));
       needs.addAll(ofStayingImages(leftBehind));
+      needs.addAll(ofSnapshots());
+      needs.addAll(ofSharedFolders(definitions));
     }
     return needs.stream()
         .map(need ->
@@ -99,7 +105,7 @@ record Needs(Need.Host source, Domain domain, List<Belonging> carried) {
     for (Element definition : definitions) {
       var _ = check.admit(Xml.print(definition));
     }
-    for (Element record : DomainSnapshots.read(source.libvirt(), domain).parsed()) {
+    for (Element record : snapshots()) {
       var _ = check.admitSnapshot(Xml.print(withoutCarried(record)));
     }
     needs.addAll(Resource.of(definitions.getFirst()));
@@ -108,6 +114,8 @@ record Needs(Need.Host source, Domain domain, List<Belonging> carried) {
         .filter(Allotment::holdsAny)
         .ifPresent(needs::add);
     needs.addAll(known(definitions, true, movable));
+    needs.addAll(ofSnapshots());
+    needs.addAll(ofSharedFolders(definitions));
     return needs;
   }
 
@@ -138,10 +146,42 @@ record Needs(Need.Host source, Domain domain, List<Belonging> carried) {
     return present;
   }
 
+  private List<Element> snapshots() throws IOException {
+    return DomainSnapshots.read(source.libvirt(), domain).parsed();
+  }
+
+  private Set<Need> ofSnapshots() throws IOException {
+    return SnapshotNeeds.of(snapshots().stream().map(this::withoutCarried).toList(), source);
+  }
+
+  /**
+   * The host's folders that it mounts, as over 9p or virtiofs. None is copied, and QEMU would start
+   * with any folder of that name. One that is absent here too has nothing to lose.
+   */
+  private Set<Need> ofSharedFolders(List<Element> definitions) throws IOException {
+    List<Element> all = new ArrayList<>(definitions);
+    snapshots().forEach(record -> all.addAll(DomainSnapshots.definitionsOf(record)));
+    Set<Need> needs = new LinkedHashSet<>();
+    for (Element definition : all) {
+      for (Element mount : Xml.children(Xml.child(definition, "devices"), "filesystem")) {
+        String folder = Xml.attribute(mount, "source", "dir");
+        if (folder.startsWith("/") && !isAbsent(folder)) {
+          needs.add(SameVolume.of(Disk.file(folder, false), source));
+        }
+      }
+    }
+    return needs;
+  }
+
+  private static boolean isAbsent(String folder) {
+    Path path = RealPath.parse(folder);
+    return StorageProbe.answers(path) && Files.notExists(path);
+  }
+
   /** What only its snapshots name, or only the headers of the images that go with it. */
   private Set<Need> ofStayingImages(Set<Disk> leftBehind) throws IOException {
     Set<Disk> images = new LinkedHashSet<>();
-    for (Element record : DomainSnapshots.read(source.libvirt(), domain).parsed()) {
+    for (Element record : snapshots()) {
       FileReference.all(record).forEach(reference -> images.add(reference.file()));
     }
     carried.stream()

@@ -4,6 +4,7 @@ import static waves.agent.libvirt.Xml.child;
 import static waves.agent.libvirt.Xml.children;
 
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +32,14 @@ import waves.site.Json;
 record OptionRom(String slot, String file, long bytes) {
   private static final String QEMU = "http://libvirt.org/schemas/domain/qemu/1.0";
   private static final String SIZE = "romsize";
+  private static final String FILE = "romfile";
+
+  /**
+   * A small ROM that every x86 QEMU has. In a revert QEMU first loads the card's file, and refuses
+   * one that exceeds the stated size. What it loads is then overwritten by the guest's own.
+   */
+  private static final String STAND_IN = "kvmvapic.bin";
+
   private static final String IN_HANDSHAKE = "rom ";
 
   /** QEMU's {@code romsize} of a device that has no ROM in its memory. */
@@ -46,7 +55,7 @@ record OptionRom(String slot, String file, long bytes) {
       try {
         long bytes = qmp.call("qom-get", Map.of("path", path, "property", SIZE)).asLong();
         if (bytes > 0 && bytes != NO_ROM) {
-          String file = qmp.call("qom-get", Map.of("path", path, "property", "romfile")).asText();
+          String file = qmp.call("qom-get", Map.of("path", path, "property", FILE)).asText();
           roms.add(new OptionRom(slot(card), file, bytes));
         }
       } catch (QemuCommands.Refusal unplugged) {
@@ -97,26 +106,32 @@ record OptionRom(String slot, String file, long bytes) {
    * another.
    */
   void fit(Element domain, Abilities host) throws IOException {
-    if (find(file, host.romFolders(Platform.of(domain))).orElse(null) instanceof Path own
+    List<Path> folders = host.romFolders(Platform.of(domain));
+    if (find(file, folders).orElse(null) instanceof Path own
         && LongMath.ceilingPowerOfTwo(Math.max(1, Files.size(own))) != bytes) {
       for (Element card : cards(domain)) {
         if (slot(card).equals(slot)) {
-          stateSize(domain, card);
+          state(domain, card, SIZE, "unsigned", Long.toString(bytes));
+          if (Files.size(own) > bytes && find(STAND_IN, folders).isPresent()) {
+            state(domain, card, FILE, "string", STAND_IN);
+          }
         }
       }
     }
   }
 
-  /** Whether the definition gives this card's ROM a size, as {@link #fit} does. */
-  static boolean hasStatedSize(Element domain, Element card) {
+  /** The size that an earlier move has stated for a card's ROM. */
+  static Optional<Long> statedBytes(Element domain, Element card) {
     return children(child(domain, "\\w+:override"), "\\w+:device").stream()
         .filter(device -> device.getAttribute("alias").equals(Xml.attribute(card, "alias", "name")))
         .flatMap(device -> Xml.descendants(device).stream())
-        .anyMatch(property -> property.getAttribute("name").equals(SIZE));
+        .filter(property -> property.getAttribute("name").equals(SIZE))
+        .flatMap(property -> Stream.ofNullable(Longs.tryParse(property.getAttribute("value"))))
+        .findFirst();
   }
 
   /** libvirt keeps an alias that begins with "ua-" through later moves, and renumbers any other. */
-  private void stateSize(Element domain, Element card) {
+  private void state(Element domain, Element card, String name, String type, String value) {
     String alias = Xml.attribute(card, "alias", "name");
     if (!alias.startsWith("ua-")) {
       alias = "ua-waves-rom-" + slot;
@@ -126,9 +141,9 @@ record OptionRom(String slot, String file, long bytes) {
       card.appendChild(named);
     }
     Element device = part(part(domain, "override", "", ""), "device", "alias", alias);
-    Element size = part(part(device, "frontend", "", ""), "property", "name", SIZE);
-    size.setAttribute("type", "unsigned");
-    size.setAttribute("value", Long.toString(bytes));
+    Element property = part(part(device, "frontend", "", ""), "property", "name", name);
+    property.setAttribute("type", type);
+    property.setAttribute("value", value);
   }
 
   /**
@@ -155,8 +170,14 @@ record OptionRom(String slot, String file, long bytes) {
         && parts.stream()
             .allMatch(part ->
                 part.getLocalName().matches("device|frontend")
-                    || (part.getLocalName().equals("property")
-                        && part.getAttribute("name").equals(SIZE)
-                        && part.getAttribute("type").equals("unsigned")));
+                    || (part.getLocalName().equals("property") && isOfASize(part)));
+  }
+
+  private static boolean isOfASize(Element property) {
+    return switch (property.getAttribute("name")) {
+      case SIZE -> property.getAttribute("type").equals("unsigned");
+      case FILE -> property.getAttribute("value").equals(STAND_IN);
+      default -> false;
+    };
   }
 }

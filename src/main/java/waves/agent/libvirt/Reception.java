@@ -172,6 +172,9 @@ final class Reception {
     for (Element definition : DomainSnapshots.definitionsOf(snapshot)) {
       fitting.apply(definition);
     }
+    if (SnapshotNeeds.runningDefinition(snapshot).orElse(null) instanceof Element running) {
+      SnapshotRom.fit(running, needs, new Abilities(libvirt));
+    }
     return snapshot;
   }
 

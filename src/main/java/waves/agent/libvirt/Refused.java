@@ -26,6 +26,12 @@ final class Refused extends IOException {
     this.code = code;
   }
 
+  /** The agent has not made a call that would harm the daemon, for this reason. */
+  Refused(String reason) {
+    super(reason);
+    code = OPERATION_INVALID;
+  }
+
   /** libvirt objects to a local disk only if the agent has not offered to copy it. */
   private static String hint(int code, String words) {
     return code == UNSAFE_MIGRATION && words.contains("without shared storage")

@@ -39,12 +39,23 @@ final class SavedRoms {
 
   /** {@code saved} is the image's definition. A size that it states already holds on any host. */
   static List<OptionRom> of(Element saved, List<Path> romFolders) throws IOException {
+    return of(
+        OptionRom.cards(saved).stream()
+            .filter(card -> OptionRom.statedBytes(saved, card).isEmpty())
+            .toList(),
+        romFolders);
+  }
+
+  /** The sizes that this host's files would give the cards, whatever the definition states. */
+  static List<OptionRom> ofAllCards(Element definition, List<Path> romFolders) throws IOException {
+    return of(OptionRom.cards(definition), romFolders);
+  }
+
+  private static List<OptionRom> of(List<Element> cards, List<Path> romFolders) throws IOException {
     List<OptionRom> roms = new ArrayList<>();
-    for (Element card : OptionRom.cards(saved)) {
+    for (Element card : cards) {
       String file = fileOf(card);
-      if (!file.isEmpty()
-          && !OptionRom.hasStatedSize(saved, card)
-          && OptionRom.find(file, romFolders).orElse(null) instanceof Path found) {
+      if (!file.isEmpty() && OptionRom.find(file, romFolders).orElse(null) instanceof Path found) {
         long bytes = LongMath.ceilingPowerOfTwo(Math.max(1, Files.size(found)));
         roms.add(new OptionRom(OptionRom.slot(card), file, bytes));
       }
@@ -53,8 +64,9 @@ final class SavedRoms {
   }
 
   /** Empty if the card has no ROM in its memory, as a second video card has not. */
-  private static String fileOf(Element card) {
+  static String fileOf(Element card) {
     if (Xml.attribute(card, "rom", "enabled").equals("no")
+        || Xml.attribute(card, "rom", "bar").equals("off")
         || (card.getTagName().equals("video")
             && !Xml.attribute(card, "model", "primary").equals("yes"))) {
       return "";

@@ -8,11 +8,11 @@ import java.util.stream.Stream;
 import org.w3c.dom.Element;
 import waves.agent.disk.StoredDrive;
 import waves.agent.disk.StoredDrive.Image;
+import waves.agent.kinds.Trait;
+import waves.agent.kinds.Trait.Aspect;
 
 /** Finds the disks that a shut-off domain would write, and the names that QEMU would give them. */
 final class StoredDrives {
-  private static final String MORE_THAN_BYTES = "encryption|slices|shareable|transient|dataStore";
-
   private StoredDrives() {}
 
   static List<StoredDrive> of(Libvirt libvirt, String vm) throws IOException {
@@ -25,22 +25,24 @@ final class StoredDrives {
     for (List<FileReference> stated : FileReference.chains(definition)) {
       Element disk = stated.getFirst().element();
       if (!stated.getFirst().file().readOnly()) {
-        List<Image> chain = chainOf(stated, libvirt);
-        // A control plane provides the base of its server's overlay at the destination too.
-        boolean plain =
-            !hasSnapshots
-                && !(chain.size() > 1 && Offer.isNeededFor(definition))
-                && disk.getAttribute("device").equals("disk")
-                && Xml.descendants(disk).stream()
-                    .noneMatch(part -> part.getNodeName().matches(MORE_THAN_BYTES));
-        drives.add(new StoredDrive(nameOf(disk, definition), chain, plain));
+        List<Trait> traits = new ArrayList<>(DefinedTraits.of(disk));
+        List<Image> chain = chainOf(stated, libvirt, traits);
+        chain.forEach(image -> traits.add(Aspect.FORMAT.is(image.format())));
+        if (hasSnapshots) {
+          traits.add(Trait.SNAPSHOTS);
+        }
+        if (chain.size() > 1) {
+          traits.add(Offer.isNeededFor(definition) ? Trait.MANAGED_OVERLAY : Trait.BACKING);
+        }
+        drives.add(new StoredDrive(nameOf(disk, definition), chain, traits));
       }
     }
     return drives;
   }
 
-  private static List<Image> chainOf(List<FileReference> stated, Libvirt libvirt)
-      throws IOException {
+  /** It adds what the headers say to {@code traits}. */
+  private static List<Image> chainOf(
+      List<FileReference> stated, Libvirt libvirt, List<Trait> traits) throws IOException {
     List<Image> chain = new ArrayList<>();
     for (FileReference layer : stated) {
       boolean isLuks =
@@ -52,8 +54,12 @@ final class StoredDrives {
               DomainDisks.asFarAsKnown(layer.file(), libvirt), isLuks ? "luks" : layer.format()));
     }
     if (!stated.getLast().endsItsChain() && chain.getLast().format().startsWith("qcow")) {
-      BackingFiles.beneath(chain.getLast().file())
-          .forEach(image -> chain.add(new Image(image.file(), image.format())));
+      for (BackingFiles.Image image : BackingFiles.beneath(chain.getLast().file())) {
+        chain.add(new Image(image.file(), image.format()));
+        if (image.hasOptions()) {
+          traits.add(Trait.BACKING_OPTIONS);
+        }
+      }
     }
     return chain;
   }

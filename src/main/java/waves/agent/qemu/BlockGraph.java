@@ -90,6 +90,22 @@ public final class BlockGraph {
             .toList();
   }
 
+  /** How many nodes the longest chain has, down to the file of its last image. */
+  public int depth() {
+    Map<String, Integer> known = new HashMap<>();
+    return nodes.stream().mapToInt(node -> depthOf(node, known)).max().orElse(0);
+  }
+
+  private int depthOf(String node, Map<String, Integer> known) {
+    if (known.get(node) instanceof Integer depth) {
+      return depth;
+    }
+    int depth =
+        1 + childrenOf(node).stream().mapToInt(child -> depthOf(child, known)).max().orElse(0);
+    known.put(node, depth);
+    return depth;
+  }
+
   /** The file that a node rests on, and how far above that it is. */
   String placeOf(String node) {
     return child(node, "file") instanceof String file ? "^" + placeOf(file) : node;

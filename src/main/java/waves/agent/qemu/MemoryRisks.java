@@ -4,12 +4,13 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import waves.agent.kinds.Copying;
+import waves.agent.kinds.ProvedKinds;
+import waves.agent.kinds.Trait.Aspect;
 import waves.agent.storage.Mounts;
 
 /** Passes only the kinds of memory that are known to survive a live move. */
 public final class MemoryRisks {
-  private static final String KINDS = "memory-backend-(ram|memfd|shm|file)";
-
   private MemoryRisks() {}
 
   /**
@@ -22,10 +23,10 @@ public final class MemoryRisks {
     List<MemoryBackend> backends = MemoryBackend.all(qmp);
     for (MemoryBackend backend : backends) {
       String file = backend.file();
-      if (!backend.type().matches(KINDS)) {
-        return Optional.of(
-            "its memory %s is a %s, which is not known to survive a live move"
-                .formatted(backend.id(), backend.type()));
+      String unproved =
+          ProvedKinds.obstacle(List.of(Aspect.MEMORY.is(backend.type())), Copying.MIGRATION);
+      if (!unproved.isEmpty()) {
+        return Optional.of("its memory %s %s".formatted(backend.id(), unproved));
       } else if (!file.isEmpty() && (!isLocal(file) || exported.test(file))) {
         return Optional.of(
             "it writes its memory to %s, which is not known to be this host's alone, so a live move could undo its writes. Map that file privately, or give the full path of one on a local file system"

@@ -20,6 +20,9 @@ public final class Multifd {
   public static final String CAPABILITY = "multifd";
   public static final String PARAMETER = "multifd-channels";
 
+  /** Which of a source's threads look for empty pages. */
+  public static final String EMPTY_PAGES = "zero-page-detection";
+
   private static final String IN_HANDSHAKE = "multifd-channels=";
 
   /**
@@ -102,6 +105,17 @@ public final class Multifd {
       qmp.call(
           "migrate-set-parameters", Map.of(PARAMETER, channels, "multifd-compression", "none"));
       Capabilities.add(qmp, List.of(CAPABILITY));
+    }
+  }
+
+  /**
+   * Has a source send its empty pages on the main channel, where the destination clears each one.
+   * Told of one on another channel, it takes its own memory to be empty already. That is untrue of
+   * memory that is mapped from a file, and of a ROM.
+   */
+  public static void clearEmptyPages(QemuCommands qmp, int channels) throws IOException {
+    if (channels > 0) {
+      qmp.call("migrate-set-parameters", Map.of(EMPTY_PAGES, "legacy"));
     }
   }
 

@@ -182,6 +182,7 @@ public final class OutgoingMigration implements ReadableByteChannel, SideChannel
     wanted.addAll(capabilities);
     Capabilities.only(qmp, wanted);
     Multifd.turnOn(qmp, multifdChannels);
+    Multifd.clearEmptyPages(qmp, multifdChannels);
     qmp.call("migrate", Map.of("uri", "unix:" + path));
   }
 

@@ -159,7 +159,8 @@ final class DiskPair implements Closeable {
           public List<StoredDrive> storedDrives(String vm) {
             return whileShutOff.stream()
                 .map(disk ->
-                    new StoredDrive(disk.name(), List.of(new StoredDrive.Image(disk, "raw")), true))
+                    new StoredDrive(
+                        disk.name(), List.of(new StoredDrive.Image(disk, "raw")), List.of()))
                 .toList();
           }
 

@@ -16,6 +16,7 @@ import waves.control.SchedulerEffects;
 import waves.control.flows.FlowSummaries;
 import waves.control.guests.PausedGuests;
 import waves.control.leader.impediments.ImpedimentTracker;
+import waves.control.leader.impediments.UnprovedKinds;
 import waves.control.leader.leases.Session;
 import waves.control.leader.log.SubmittedEntries;
 import waves.control.leader.storage.DiskDependents;
@@ -528,7 +529,10 @@ public final class AgentRegistry {
   private Listing asInService(String host, Listing sent) {
     return new ShutOffDefinitions(ledger)
         .asInService(
-            host, PausedGuests.asInService(sent, vm -> isElsewhere(vm, host)), definers::of);
+            host,
+            PausedGuests.asInService(
+                UnprovedKinds.withheld(host, sent), vm -> isElsewhere(vm, host)),
+            definers::of);
   }
 
   /** Which definitions are VMs depends on the ledger and on other hosts, so it is decided anew. */

@@ -56,6 +56,7 @@ public final class ImpedimentTracker implements FailingHosts.Records {
   private final CloudLimits cloud;
   private final Rivals rivals;
   private final ShutOffRefusals shutOff;
+  private final UnprovedKinds unproved;
   private final Predicate<String> reachable;
   private final Map<String, Obstacle> declared = new HashMap<>();
   private final Map<String, Obstacle> listed = new HashMap<>();
@@ -73,6 +74,7 @@ public final class ImpedimentTracker implements FailingHosts.Records {
     cloud = new CloudLimits(ledger);
     rivals = new Rivals(ledger);
     shutOff = new ShutOffRefusals(ledger);
+    unproved = new UnprovedKinds(ledger);
   }
 
   public Impediments current() {
@@ -95,6 +97,7 @@ public final class ImpedimentTracker implements FailingHosts.Records {
       misfits.refusals().forEach((vm, own) -> refusals.merge(vm, own, Impediments.Refusal::and));
       bookings.addTo(byVm, refusals);
       shutOff.addTo(refusals);
+      unproved.addTo(refusals);
       byVm.replaceAll(this::keepingItsWay);
       snapshot = new Impediments(byVm, byHost, refusals, rivals.known());
     }
@@ -152,6 +155,7 @@ public final class ImpedimentTracker implements FailingHosts.Records {
   public boolean mayGoTo(String vm, String host) {
     return !misfits.bars(vm, host)
         && !shutOff.bars(vm, host)
+        && !unproved.bars(vm, host)
         && !rivals.bars(vm, host)
         && !bookings.bars(vm, host)
         && !hosts.isClosed(host)
@@ -185,6 +189,9 @@ public final class ImpedimentTracker implements FailingHosts.Records {
   /** Takes a host's listing. What it says of a guest in a move may be that move's doing. */
   public void listed(String host, Listing listing) {
     if (listing.getAnswered() && shutOff.listed(host, listing.getTakesShutOff())) {
+      changed();
+    }
+    if (listing.getAnswered() && unproved.listed(host, listing)) {
       changed();
     }
     if (!ListingCheck.isCurrent(ledger, host, listing)) {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import waves.control.SchedulerEffects;
+import waves.control.guests.AgentRevision;
 import waves.control.leader.agents.AgentRegistry;
 import waves.control.leader.leases.DeliveryWatch;
 import waves.control.leader.leases.LeaderAttempt;
@@ -186,7 +187,12 @@ public final class DirectiveRunner {
     }
   }
 
+  /** On several channels, an older source leaves old data in the guest's empty pages. */
   private int sideChannels(VmState vm, Directives.Admission admission) {
+    if (!(registry.find(vm.host().name()) instanceof Session source
+        && AgentRevision.provesSafety(source.sent))) {
+      return 0;
+    }
     Host to =
         Objects.requireNonNullElse(ledger.fleet().findHost(admission.destination()), vm.host());
     double portBytesPerS = Math.min(vm.host().migrationBytesPerS(), to.migrationBytesPerS());
