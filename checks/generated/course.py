@@ -14,6 +14,8 @@ from .family import Family, Workshop
 from .member import Member
 
 OPEN = ("MOVING", "STOPPED", "IN_DOUBT")
+# A guest is not awaited once `waves` lists it for a cold move, and has made this many attempts in one step.
+FUTILE_ATTEMPTS = 3
 
 
 class Course:
@@ -30,6 +32,7 @@ class Course:
         self.interruptions = self.moves = 0
         self.refusals: dict[Member, str] = {}
         self.racks = ""
+        self.tried: dict[str, dict[str, Any]] = {}  # The VMs' records from before the present step.
 
     def close(self) -> None:
         self.workshop.shells.close()
@@ -106,6 +109,7 @@ class Course:
         self.cluster.command(set_paused=False)
         self.await_states()
         self.survey("survey", site, "--for", "1s")
+        self.tried = self.cluster.vms()
         self.gather_evidence()
         note("the owners have acted")
 
@@ -149,6 +153,7 @@ class Course:
             self.cluster.command(move={"vms": [member.name for member in late + again]})
             self.finish("after the late moves", late + again, DESTINATIONS)
         each(lambda family: family.test("after the evacuation", family.left_on_the_emptied_store), self.sound())
+        self.gather_evidence()
 
     def come_back(self) -> None:
         step = "at its destination"
@@ -182,12 +187,18 @@ class Course:
 
     def finish(self, step: str, due: list[Member], hosts: tuple[str, ...]) -> None:
         """Waits for the moves, deletes all that `waves` offers to delete, and compares every guest of the hall."""
+        tried, futile = self.tried, dict[Member, str]()
+
         def unfinished() -> set[Member]:
             rows, places = self.cluster.vms(), self.places()
+            for member in due:
+                row = rows[member.name]
+                if row["cold_move"] and row["attempts"] - tried[member.name]["attempts"] >= FUTILE_ATTEMPTS:
+                    futile.setdefault(member, row["cold_move"]["reason"])
 
             def is_done(member: Member) -> bool:
                 state = rows[member.name]["state"]
-                return len(places[member]) == 1 and state not in OPEN and (
+                return member in futile or len(places[member]) == 1 and state not in OPEN and (
                     places[member][0] in hosts or member in self.cancelled
                     or bool(member.named) and state != "WAITING")
             return {member for member in due if not is_done(member)}
@@ -205,15 +216,16 @@ class Course:
 
         def stalled(member: Member) -> list[str]:
             if member in left and member.host.name not in hosts and not member.named:
-                return ["it neither moved nor was named beforehand: " + str(rows[member.name]["reason"])]
+                return ["it neither moved nor was named beforehand: " + futile.get(member, rows[member.name]["reason"])]
             return []
 
-        left = self.wait(unfinished)
+        left = self.wait(unfinished) | futile.keys()
         rows = self.cluster.vms()
         if left:
             self.cluster.command(cancel={"vms": [member.name for member in left]})
             self.wait(lambda: {name for name, row in self.cluster.vms().items() if row["state"] in OPEN})
         self.delete_all()
+        self.tried = self.cluster.vms()
         places = self.places()
         for family in self.sound():
             family.test(step, locate)
@@ -221,7 +233,7 @@ class Course:
         for family in self.sound():
             family.test(step, stalled)
         self.gather_evidence()
-        note(f"{step}: {len(self.families) - len(self.sound())} families have failed")
+        note(f"compared {step}")
 
     def delete_all(self) -> None:
         def deletable() -> set[str]:
@@ -236,5 +248,6 @@ class Course:
         """Also takes the families that have failed out of the moves, so that they delay no other."""
         for family in self.families:
             if family.failure and not family.evidence:
+                note(f"family {family.combination.number} has failed {family.failure}")
                 family.evidence = self.cluster.evidence(family.members)
                 self.cluster.command(exclude={"vms": [member.name for member in family.members], "excluded": True})
