@@ -19,6 +19,7 @@ from .combinations import EMPTIED, KEPT
 from .family import TARGET
 from .member import Member
 
+MOST_SURVEYS = 8  # A survey is repeated while it says that a host has not answered.
 SITE = f"""links:
   - {{name: only, between: [hall-a, hall-b], gbps: 40, mtu: 9000}}
 migration_share: 0.7
@@ -63,16 +64,21 @@ class Cluster:
         site.mkdir()
         (site / "site.yaml").write_text(SITE)
         (site / "hosts.csv").write_text("host,hall,rack,memory_gib,cores,migration_gbps\n" + "".join(
-            f"{name},hall-{name[0]},rack-{name},64,64,6\n" for name in self.zoo.hosts))
+            f"{name},hall-{name[0]},rack-{name},64,64,3\n" for name in self.zoo.hosts))
         (site / "vms.csv").write_text("vm,host,memory_gib,vcpus,uuid,dirty_mb_s,hot_gib\n" + "".join(
             f"{it.name},{it.home.name},{it.mib() / 1024},1,{it.uuid},0.1,0.001\n" for it in members))
-        for host in self.zoo.hosts.values():
-            host.start_agent()
-        if not until(lambda: all("connected" in self.log(name + "-agent") for name in self.zoo.hosts), 120):
+        self.start_agents(*self.zoo.hosts)
+
+    def start_agents(self, *names: str) -> None:
+        earlier = {name: len(self.log(name + "-agent")) for name in names}
+        for name in names:
+            self.zoo.hosts[name].start_agent()
+        if not until(lambda: all("connected" in self.log(name + "-agent")[earlier[name]:] for name in names), 120):
             raise Fault("an agent does not connect")
 
     def log(self, name: str) -> str:
-        return Path(f"{self.hall.dir}/{name}.log").read_text(errors="replace")
+        path = Path(f"{self.hall.dir}/{name}.log")
+        return path.read_text(errors="replace") if path.exists() else ""
 
     def waves(self, *words: str) -> tuple[int, str]:
         status, text = run([self.hall.waves, *words, "--cluster", self.hall.cluster], 240)
@@ -112,12 +118,18 @@ class Cluster:
 
     def cannot_move(self, *words: str) -> tuple[int, dict[str, str]]:
         """Runs a command that plans. Returns its exit status, and the reason for each VM that it says must stay."""
-        status, text = self.waves(*words, "--json")
-        start = re.search(r"(?m)^\{", text)
-        if not start:
-            raise Fault(f"waves {words[0]} exits with {status}: {text}")
+        for _ in range(MOST_SURVEYS):
+            status, text = self.waves(*words, "--json")
+            start = re.search(r"(?m)^\{", text)
+            if not start:
+                raise Fault(f"waves {words[0]} exits with {status}: {text}")
+            answer = json.JSONDecoder().raw_decode(text, start.start())[0]
+            if not answer.get("cpus", {}).get("unanswered"):
+                break
+        else:
+            raise Fault(f"{MOST_SURVEYS} surveys have had no word from {answer['cpus']['unanswered']}")
         named = {}
-        for row in records(json.JSONDecoder().raw_decode(text, start.start())[0]):
+        for row in records(answer):
             for blocked in row["blocked"] if isinstance(row.get("blocked"), list) else ():
                 named[blocked["vm"]] = blocked["reason"]
             if row.get("other_hosts") == 0:

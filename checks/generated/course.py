@@ -9,7 +9,7 @@ from guests.hosts import Fault, Hall, Host, run
 from guests.zoo import Zoo, each, note
 
 from .cluster import Arrivals, Cluster
-from .combinations import ACTIVE, DESTINATIONS, SOURCES, Combination
+from .combinations import ACTIVE, DESTINATIONS, SOURCES, Combination, Itinerary
 from .family import Family, Workshop
 from .member import Member
 
@@ -26,7 +26,7 @@ class Course:
         self.zoo.start()
         self.workshop = Workshop(self.zoo)
         self.families = [Family(self.workshop, seed, combination) for combination in combinations]
-        self.cluster = Cluster(self.zoo)
+        self.cluster, self.itinerary = Cluster(self.zoo), Itinerary.draw(seed)
         self.at_arrival: dict[str, Callable[[Host], None]] = {}
         self.cancelled: set[Member] = set()
         self.interruptions = self.moves = 0
@@ -69,6 +69,8 @@ class Course:
         self.seed()
         self.evacuate()
         self.move_the_rest()
+        if self.itinerary.hops:
+            self.hop()
         self.come_back()
         self.racks = self.cluster.waves("racks")[1]
         for host in self.zoo.hosts.values():
@@ -102,11 +104,18 @@ class Course:
         note("the disks are seeded")
         step = "during its seed"
         self.act(step, [family for family in self.sound() if not family.combination.held], "acts")
-        self.cluster.command(set_paused=True)
-        self.wait(lambda: {seed["vm"] for seed in self.cluster.api("disks")["seeds"] if seed["bytes_per_s"]})
+        if self.itinerary.held_by == "pause":
+            self.cluster.command(set_paused=True)
+            self.wait(lambda: {seed["vm"] for seed in self.cluster.api("disks")["seeds"] if seed["bytes_per_s"]})
+        else:
+            for name in SOURCES:
+                self.zoo.hosts[name].kill_agent()
         self.act(step, [family for family in self.sound() if family.combination.held], "acts")
         each(lambda family: family.test(step, Member.record), self.sound())
-        self.cluster.command(set_paused=False)
+        if self.itinerary.held_by == "pause":
+            self.cluster.command(set_paused=False)
+        else:
+            self.cluster.start_agents(*SOURCES)
         self.await_states()
         self.survey("survey", site, "--for", "1s")
         self.tried = self.cluster.vms()
@@ -155,16 +164,24 @@ class Course:
         each(lambda family: family.test("after the evacuation", family.left_on_the_emptied_store), self.sound())
         self.gather_evidence()
 
+    def hop(self) -> None:
+        """The guests of one destination go to the other. No command names beforehand those that cannot."""
+        old, new = DESTINATIONS
+        if due := [it for it in self.members() if it.host.name == old and it.home.name in SOURCES]:
+            self.cluster.must("move", *(member.name for member in due), "--to", new)
+            for member in due:
+                member.named = "its overlay is on a store, over a local image" if member.is_tied_to_its_host() else ""
+            self.finish("after the moves within the hall", due, (new,))
+
     def come_back(self) -> None:
         step = "at its destination"
         self.act(step, self.sound(), "later_acts")
         each(lambda family: family.test(step, lambda it: it.record() if it.traits.later_acts else None), self.sound())
         self.await_states()
         away = [member for member in self.members() if member.host is not member.home]
-        if away:
-            if self.survey("return"):
-                self.cluster.must("return", "--anyway")
-            self.finish("after the return", away, SOURCES)
+        if away and self.survey("return"):
+            self.cluster.must("return", "--anyway")
+        self.finish("after the return", away, SOURCES)
 
     # Waiting and judging
 
@@ -224,7 +241,8 @@ class Course:
         if left:
             self.cluster.command(cancel={"vms": [member.name for member in left]})
             self.wait(lambda: {name for name, row in self.cluster.vms().items() if row["state"] in OPEN})
-        self.delete_all()
+        if self.itinerary.deletes_at_once or hosts == SOURCES:
+            self.delete_all()
         self.tried = self.cluster.vms()
         places = self.places()
         for family in self.sound():

@@ -11,7 +11,7 @@ from guests.guest import BOOT_SECTOR, DISK_MIB, MIB, on, virsh
 from guests.hosts import IMAGES, Fault, Host, must, run, until
 from guests.zoo import Zoo
 
-from .combinations import DESTINATIONS, EMPTIED, KEPT, LOCAL, QCOW2_OPTIONS, Combination, Disk
+from .combinations import DESTINATIONS, DRIVERS, EMPTIED, KEPT, LOCAL, QCOW2_OPTIONS, Combination, Disk
 from .member import OWNED_FROM, PASSWORD, SECRET, Member, image_name, layer
 from .shells import Shells
 
@@ -85,8 +85,9 @@ class Family:
     def image(self, host: Host, disk: Disk, name: str, below: tuple[str, Disk] | None) -> tuple[str, Disk]:
         """Makes an image with data of its own, unless the host already sees it."""
         path = self.place(host, disk.storage, f"{name}.{'img' if driver(disk) == 'raw' else 'qcow2'}")
+        known_as = path.replace(name + ".", name + "-link.") if disk.linked else path
         if not self.is_new(host, path):
-            return path, disk
+            return known_as, disk
         encrypted = "luks" in disk.form
         opened = image_name(layer(path, driver(disk), encrypted))
         backing = []
@@ -98,16 +99,25 @@ class Family:
             if below:
                 on(host, "qemu-img", "rebase", *SECRET, *backing, opened)
         else:
-            options = ["-o", QCOW2_OPTIONS[disk.options]] if disk.options else []
-            on(host, "qemu-img", "create", "-q", "-f", disk.form, *options, *backing, path, f"{DISK_MIB}M")
+            options = ["-o", QCOW2_OPTIONS[disk.options]] if QCOW2_OPTIONS.get(disk.options) else []
+            length = DISK_MIB * MIB + 1536 * (disk.options == "odd")
+            if disk.options == "disguised":
+                on(host, "qemu-img", "create", "-q", "-f", "qcow2", "-u", "-b", "/inner", "-F", "raw", path, "1G")
+                on(host, "truncate", "-s", str(length), path)
+            else:
+                on(host, "qemu-img", "create", "-q", "-f", disk.form, *options, *backing, path, str(length))
+        if disk.linked:
+            on(host, "ln", "-s", os.path.basename(path), known_as)
         on(host, "chmod", "644", path)
         random = Random(f"{self.seed}/{name}/{host.name if self.combination.relation == 'namesakes' else ''}")
         writes = [(random.randrange(OWNED_FROM, (DISK_MIB - 1) * MIB, 4096), random.randbytes(256 << 10))]
-        if not below:
+        if not below and disk.options != "disguised":
             writes += [(0, self.workshop.boot_sector), (DISK_MIB * MIB - 4096, random.randbytes(4096))]
-        on(host, "qemu-io", *SECRET, opened,
-           *(f"-cwrite -q -s {self.zoo.scratch(data)} {at} {len(data)}" for at, data in writes))
-        return path, disk
+        commands = [f"-cwrite -q -s {self.zoo.scratch(data)} {at} {len(data)}" for at, data in writes]
+        commands[:0] = {"compressed": ["-cwrite -q -c -P 3 8M 1M"],
+                        "odd": [f"-cwrite -q -P 3 {DISK_MIB}M 1536"]}.get(disk.options, [])
+        on(host, "qemu-io", *SECRET, opened, *commands)
+        return known_as, disk
 
     def build(self) -> None:
         first: tuple[str, Disk] | None = None
@@ -119,7 +129,7 @@ class Family:
                 made = self.image(member.host, disk, f"{member.name}-{number}", None if number else below)
                 first = first or made
                 xml = member.disk_xml(made[0], driver(disk), self.workshop.encryption if "luks" in disk.form else "")
-                member.devices += xml.replace("<driver ", "<driver discard='unmap' ")
+                member.devices += xml.replace("<driver ", f"<driver discard='unmap' {DRIVERS[disk.driver]} ")
             if member.traits.iso:
                 path = self.place(member.host, member.traits.iso, self.name + ".iso")
                 if self.is_new(member.host, path):

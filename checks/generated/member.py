@@ -2,13 +2,14 @@
 from __future__ import annotations
 
 import json
+import os
 import time
 from random import Random
 from typing import Any, Callable
 from xml.etree import ElementTree
 
 from guests.guest import DISK_MIB, MIB, Guest, Look, attributes, digest, on, take
-from guests.hosts import Fault, until
+from guests.hosts import IMAGES, Fault, until
 from guests.zoo import Zoo
 
 from .combinations import ACTIVE, LEAVES, Traits
@@ -95,10 +96,19 @@ class Member(Guest):
         found = {attributes(tree, "memory").get("file", "") for tree in trees}
         disks = [disk for tree in trees for disk in tree.findall(".//devices/disk")]
         found |= {source.get("file", "") for disk in disks for source in disk.iter("source")}
-        for path in {self.path_of(disk) for disk in disks}:
-            chain = json.loads(on(self.host, "qemu-img", "info", "-U", "--backing-chain", "--output=json", path))
-            found |= {image["filename"] for image in chain}
+        for path in {self.path_of(disk) for disk in disks if attributes(disk, "driver")["type"] == "qcow2"} - {""}:
+            found.update(self.headers(path))
         return found - {""}
+
+    def is_tied_to_its_host(self) -> bool:
+        """The manual refuses a guest whose overlay stays on a store, and rests on a local image."""
+        top = self.path_of(self.own_disks()[0])
+        return not top.startswith(IMAGES) and any(os.path.normpath(it).startswith(IMAGES) for it in self.headers(top))
+
+    def headers(self, path: str) -> list[str]:
+        """The chain beneath an image, as its headers give it."""
+        chain = json.loads(on(self.host, "qemu-img", "info", "-U", "--backing-chain", "--output=json", path))
+        return [image["filename"] for image in chain]
 
     def look(self) -> Look:
         look = super().look()
@@ -139,7 +149,14 @@ class Member(Guest):
             self.snapshots = dict([self.snapshots.popitem()])
         if self.tree().find(".//encryption") is not None:
             return []  # libvirt cannot make an overlay for an encrypted image while the guest is off.
-        return super().revert()
+        for name, contents in self.snapshots.items():
+            time.sleep(1)  # libvirt names a revert's new overlays by the second.
+            found = self.do("snapshot-revert", name, "--paused", "--force").contents()
+            if any(found.get(target, data) != data for target, data in contents.items()):
+                return [f"it has other contents after a revert to {name}"]
+        if self.snapshots:
+            self.await_running()
+        return []
 
     # The owner's acts
 
@@ -164,13 +181,14 @@ class Member(Guest):
 
     def io(self, commands: Callable[[], list[str]]) -> None:
         """Requests to each disk. In an active guest they enter by the guest's own device."""
-        for number, disk in enumerate(self.own_disks()):
+        for disk in self.own_disks():
             if self.expected not in ACTIVE:
                 on(self.host, "qemu-io", *SECRET, "-d", "unmap", image_name(self.chain_of(disk)),
                    *("-c" + command for command in commands()))
                 continue
+            device = f"/machine/peripheral/{attributes(disk, 'alias')['name']}/virtio-backend"
             for command in commands():
-                self.monitor(f'qemu-io -d /machine/peripheral/virtio-disk{number}/virtio-backend "{command}"')
+                self.monitor(f'qemu-io -d {device} "{command}"')
 
     def extent(self, unit: int) -> str:
         length = unit * self.random.choice((1, 2, 7, 24))
@@ -198,12 +216,37 @@ class Member(Guest):
                     on(self.host, "qemu-img", "resize", "--shrink", *SECRET, image_name(self.chain_of(disk)),
                        f"{size}M")
 
+    def beside_its_disk(self, name: str) -> str:
+        return f"{self.path_of(self.own_disks()[0]).rpartition('/')[0]}/{self.name}-{name}"
+
+    def scope(self) -> list[str]:
+        return ["--config", "--live"] if self.expected in ACTIVE else ["--config"]
+
+    def plug(self, *scope: str) -> None:
+        path = self.beside_its_disk("plugged.qcow2")
+        on(self.host, "qemu-img", "create", "-q", "-f", "qcow2", path, f"{DISK_MIB}M")
+        on(self.host, "qemu-io", path, *("-c" + command for command in self.writes()))
+        self.do("attach-disk", path, "vdp", "--subdriver", "qcow2", *scope)
+
+    def copy(self) -> None:
+        path = self.beside_its_disk(f"copy{self.random.randrange(10 ** 6)}.img")
+        self.do("blockcopy", "vda", path, "--transient-job", "--pivot", "--wait")
+        self.write()
+
+    def replace(self) -> None:
+        """Puts another file of the same length and age in the image's place, as a restore from a backup does."""
+        path = on(self.host, "realpath", self.path_of(self.own_disks()[0]))
+        on(self.host, "mv", path, path + ".old")
+        on(self.host, "cp", "-a", path + ".old", path)
+        self.write()
+        on(self.host, "touch", "-r", path + ".old", path)
+        on(self.host, "rm", path + ".old")
+
     def take_snapshot(self, kind: str) -> None:
         self.taken_snapshots += 1
         name = f"{self.name}-s{self.taken_snapshots}"
-        folder = self.path_of(self.own_disks()[0]).rpartition("/")[0]
         flags = {"internal": [], "external": ["--disk-only", "--atomic"],
-                 "external-memory": ["--atomic", "--memspec", f"{folder}/{name}.memory"]}[kind]
+                 "external-memory": ["--atomic", "--memspec", self.beside_its_disk(name + ".memory")]}[kind]
         try:
             self.snapshot(name, *flags)
         except Fault:
@@ -262,6 +305,14 @@ ACTS: dict[str, Callable[[Member], object]] = {
     "revert": Member.revert_to_oldest,
     "checkpoint": lambda it: it.do("checkpoint-create-as", f"c{it.random.randrange(10 ** 6)}"),
     "pull": lambda it: it.do("blockpull", "vda", "--wait"),
+    "commit": lambda it: it.do("blockcommit", "vda", "--shallow", "--active", "--pivot", "--wait").write(),
+    "copy": Member.copy,
+    "replace": Member.replace,
+    "plug": lambda it: it.plug(*it.scope()),
+    "plug-for-now": lambda it: it.plug("--live"),
+    "plug-for-next-boot": lambda it: it.plug("--config"),
+    "unplug": lambda it: it.do("detach-disk", "vdb", "--config"),
+    "eject": lambda it: it.do("change-media", "hdc", "--eject", "--force", *it.scope()),
     "stop": Member.stop,
     "start": Member.switch_on,
     "restart": Member.restart,
