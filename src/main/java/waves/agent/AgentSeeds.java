@@ -3,16 +3,20 @@ package waves.agent;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.hypervisor.DiskMoves;
+import waves.agent.hypervisor.SharedImages;
 import waves.agent.stream.StreamServer;
 import waves.agent.stream.StreamSettings;
 import waves.control.host.HostAgent;
 import waves.control.host.TransferEffects;
 import waves.control.proto.DeleteDisks;
+import waves.control.proto.ImageAnswer;
+import waves.control.proto.ImageQuestion;
 import waves.control.proto.Lane;
 import waves.control.proto.Letter;
 import waves.control.proto.Transfer;
@@ -26,6 +30,7 @@ final class AgentSeeds implements TransferEffects {
   private final StreamSettings settings;
   private final StreamServer streams;
   private final Predicate<String> isMoving;
+  private final Optional<ImageQuestions> questions;
   private final Map<Long, SeedSource> sources = new HashMap<>();
   private final Map<Long, SeedDestination> destinations = new HashMap<>();
   private final Map<Long, String> heardOf = new ConcurrentHashMap<>();
@@ -41,6 +46,23 @@ final class AgentSeeds implements TransferEffects {
     this.settings = settings;
     this.streams = streams;
     this.isMoving = isMoving;
+    questions =
+        host.hypervisor().capability(SharedImages.class).map(own -> new ImageQuestions(host, own));
+  }
+
+  /** See {@link ImageQuestions#watch}. */
+  Optional<Thread> watchImages() {
+    return questions.map(ImageQuestions::watch);
+  }
+
+  @Override
+  public void asked(String scheduler, ImageQuestion question) {
+    questions.ifPresent(own -> own.asked(scheduler, question));
+  }
+
+  @Override
+  public void answered(ImageAnswer answer) {
+    questions.ifPresent(own -> own.answered(answer));
   }
 
   /** The log has now named every transfer that it has for this host. */

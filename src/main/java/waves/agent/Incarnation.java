@@ -130,6 +130,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
     schedulers.listen(this);
     core.start(clock.nowS());
     watches.add(GuestWatch.start(machinery));
+    seeds.watchImages().ifPresent(watches::add);
     indexer.ifPresent(own -> watches.add(own.sweep(machinery.hypervisor())));
     machinery
         .hypervisor()

@@ -31,7 +31,7 @@ final class ArrivalNames {
    * @param hadCopies the stores have had copies of these disks before
    */
   List<MovedDisk> choose(
-      Transfer transfer, List<OfferedDisk> offered, OtherGuests others, boolean hadCopies)
+      Transfer transfer, List<OfferedDisk> offered, ImageUsers others, boolean hadCopies)
       throws IOException {
     String vm = transfer.getVm();
     release(vm);
@@ -63,14 +63,14 @@ final class ArrivalNames {
       String vm,
       OfferedDisk disk,
       ImageStore images,
-      OtherGuests others,
+      ImageUsers others,
       boolean hadCopies,
       List<MovedDisk> earlier)
       throws IOException {
     boolean renamable = disk.getDisk().getMayBeRenamed();
     for (String name : Names.toTry(disk.getPathInFolder(), vm)) {
       String place = images.place(vm, disk.toBuilder().setPathInFolder(name).build(), hadCopies);
-      Optional<String> clash = clash(place, images, others, earlier);
+      Optional<String> clash = clash(vm, place, images, others, earlier);
       if (!renamable && clash.isPresent()) {
         throw new IOException(clash.get());
       } else if (clash.isEmpty() && (!renamable || promised.putIfAbsent(place, vm) == null)) {
@@ -81,7 +81,7 @@ final class ArrivalNames {
   }
 
   private Optional<String> clash(
-      String place, ImageStore images, OtherGuests others, List<MovedDisk> earlier)
+      String vm, String place, ImageStore images, ImageUsers others, List<MovedDisk> earlier)
       throws IOException {
     if (images.exists(place)) {
       return Optional.of(isTaken(place));
@@ -89,7 +89,7 @@ final class ArrivalNames {
       return Optional.of("two of its disks would both become %s: rename one".formatted(place));
     }
     return others
-        .naming(place, folders)
+        .naming(ImageKeys.of(place), vm)
         .map(other ->
             "its domain %s names %s too, and would start on this guest's disk"
                 .formatted(other, place));

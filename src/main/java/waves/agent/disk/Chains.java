@@ -38,7 +38,7 @@ final class Chains {
 
   /** The read-only files that a part would gain by keeping the chains. None is hashed yet. */
   static List<OfferedFile> sketch(
-      Manifest.Part flattened, Manifest.Part kept, OtherGuests others, Folders folders)
+      String vm, Manifest.Part flattened, Manifest.Part kept, ImageUsers others, Folders folders)
       throws IOException {
     List<OfferedFile> images = new ArrayList<>();
     for (Belonging image : kept.readOnly()) {
@@ -47,7 +47,7 @@ final class Chains {
             OfferedFile.newBuilder()
                 .setPathInFolder(Manifest.nameInFolder(image, folders))
                 .setLengthBytes(Files.size(RealPath.parse(image.path())))
-                .setHasOtherUsers(others.naming(image.path(), folders).isPresent())
+                .setHasOtherUsers(others.naming(ImageKeys.of(image.path()), vm).isPresent())
                 .build());
       }
     }

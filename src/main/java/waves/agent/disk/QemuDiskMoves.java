@@ -32,6 +32,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.agent.disk.ImageUsage.Subject;
 import waves.agent.disk.Shelf.Watch;
 import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.DiskMoves.Backlog;
@@ -41,6 +42,7 @@ import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.hypervisor.References;
+import waves.agent.hypervisor.SharedImages;
 import waves.agent.kinds.Trait;
 import waves.agent.qemu.ImageDescriptions;
 import waves.agent.qemu.Polling;
@@ -49,12 +51,15 @@ import waves.agent.qemu.Waiver;
 import waves.agent.reference.Indexes;
 import waves.agent.reference.SeedIndexer;
 import waves.agent.storage.Disk;
+import waves.control.guests.ImageUses;
+import waves.control.proto.AskedImage;
 import waves.control.proto.Attempt;
 import waves.control.proto.CopyState;
 import waves.control.proto.DeleteDisks;
 import waves.control.proto.DiskCopy;
 import waves.control.proto.DiskFolder;
 import waves.control.proto.GuestDisk;
+import waves.control.proto.ImageUse;
 import waves.control.proto.Listing;
 import waves.control.proto.OfferedDisk;
 import waves.control.proto.SetAside;
@@ -62,10 +67,13 @@ import waves.control.proto.Transfer;
 import waves.control.proto.TransferReport.Stage;
 
 /** Moves the disks of one host's QEMUs, whichever driver reaches them. */
-public final class QemuDiskMoves implements DiskMoves {
+public final class QemuDiskMoves implements DiskMoves, SharedImages {
   private static final Logger LOG = LoggerFactory.getLogger(QemuDiskMoves.class);
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final Duration LISTING_PATIENCE = Duration.ofSeconds(1);
+
+  /** An image that is not judged by then waits, and its move is settled without it. */
+  private static final Duration SETTLING_PATIENCE = Duration.ofSeconds(3);
 
   /** Free space is listed in such parts of the whole, so that listings rarely change. */
   private static final int FREE_STEPS = 1024;
@@ -105,13 +113,23 @@ public final class QemuDiskMoves implements DiskMoves {
       return List.of();
     }
 
-    /** The images that any guest would open at its next boot. */
-    default List<Disk> definedDisks() throws IOException {
-      return List.of();
+    /** By VM, all that the guests need, running or not. By default that is what they have open. */
+    default Map<String, GuestImages> imagesOfGuests() throws IOException {
+      Map<String, GuestImages> all = new HashMap<>(imagesOfDefinitions());
+      for (Guest guest : guests()) {
+        try {
+          if (guest.state() != Guest.State.UNDRIVEN) {
+            all.put(guest.vm(), new GuestImages(disks(guest.vm())));
+          }
+        } catch (IOException e) {
+          all.put(guest.vm(), new GuestImages(List.of(), "cannot be read: " + e.getMessage()));
+        }
+      }
+      return all;
     }
 
-    /** By VM, the images that the definitions of all other guests name. */
-    default Map<String, List<Disk>> disksOfOthers(String vm) throws IOException {
+    /** The part of that which can be read without asking any QEMU, and so holds up no move. */
+    default Map<String, GuestImages> imagesOfDefinitions() throws IOException {
       return Map.of();
     }
 
@@ -181,6 +199,9 @@ public final class QemuDiskMoves implements DiskMoves {
   private final Map<String, CompletableFuture<Listing>> looks = new HashMap<>();
   private final Map<Rest, Backlog> backlogs =
       CacheBuilder.newBuilder().expireAfterWrite(BACKLOG_KEPT).<Rest, Backlog>build().asMap();
+  private final ImageUsage usage;
+  private final Templates templates;
+  private final WaitingImages waiting;
   private final Deletions deletions;
   private final ArrivalNames placement;
   private final IdleDisks idleDisks;
@@ -196,7 +217,10 @@ public final class QemuDiskMoves implements DiskMoves {
     shelf = new Shelf(folders);
     placement = new ArrivalNames(folders);
     idleDisks = new IdleDisks(folders);
-    deletions = new Deletions(folders, qemus);
+    usage = new ImageUsage(folders, qemus::imagesOfGuests);
+    templates = new Templates(folders, usage);
+    waiting = new WaitingImages(shelf);
+    deletions = new Deletions(folders);
   }
 
   /** The copies that an attempt's guest must open here, in place of its source's images. */
@@ -341,13 +365,14 @@ public final class QemuDiskMoves implements DiskMoves {
         && withChains(transfer, qmp == null ? List.of() : Drive.read(qmp, folders))
             instanceof Manifest all) {
       List<Manifest.Part> kept = all.of(transfer, qmp).parts();
-      var others = new OtherGuests(qemus.disksOfOthers(transfer.getVm()));
+      ImageUsers others = new ImageUsers(qemus.imagesOfDefinitions(), folders);
       for (int i = 0; i < offered.size(); i++) {
         offered.set(
             i,
             offered.get(i).toBuilder()
                 .addAllCouldRestOn(
-                    Chains.sketch(flattened.parts().get(i), kept.get(i), others, folders))
+                    Chains.sketch(
+                        transfer.getVm(), flattened.parts().get(i), kept.get(i), others, folders))
                 .build());
       }
     }
@@ -401,6 +426,7 @@ public final class QemuDiskMoves implements DiskMoves {
   }
 
   private Listing look(String store) throws IOException {
+    waiting.inherit(store);
     DiskFolder.Builder space = DiskFolder.newBuilder().setStore(store);
     for (ImageStore images : folders.kinds(store)) {
       DiskFolder part = images.space().build();
@@ -442,7 +468,7 @@ public final class QemuDiskMoves implements DiskMoves {
       release(vm, qmp); // An earlier agent may have died in mid-stream.
     }
     Manifest manifest = manifest(transfer, qmp).withIdleStamps(idleDisks, true);
-    requireNoOtherWriter(vm, manifest.idleImages());
+    requireNoOtherWriter(vm, manifest);
     List<OfferedDisk> offered = new ArrayList<>();
     for (Manifest.Part part : manifest.parts()) {
       String store = part.disk().getStore();
@@ -483,10 +509,10 @@ public final class QemuDiskMoves implements DiskMoves {
   }
 
   /** Two guests that take turns on one disk would stop seeing each other's writes. */
-  private void requireNoOtherWriter(String vm, List<String> images) throws IOException {
-    for (String image : images) {
-      if (new OtherGuests(qemus.disksOfOthers(vm)).writing(image, folders).orElse(null)
-          instanceof String other) {
+  private void requireNoOtherWriter(String vm, Manifest manifest) throws IOException {
+    ImageUsers others = new ImageUsers(qemus.imagesOfDefinitions(), folders);
+    for (String image : manifest.disks().stream().map(GuestDisk::getPath).toList()) {
+      if (others.writing(ImageKeys.of(image), vm).orElse(null) instanceof String other) {
         throw Manifest.cannotCopy(
             image,
             "%s writes it too. Take it from one of the two with `virsh detach-disk --config`"
@@ -634,14 +660,19 @@ public final class QemuDiskMoves implements DiskMoves {
     }
     boolean hadCopies =
         transfer.getWireBytes() > 0 || (earlier != null && earlier.transfer == transfer.getId());
-    var others = new OtherGuests(qemus.disksOfOthers(transfer.getVm()));
+    ImageUsers others = new ImageUsers(qemus.imagesOfDefinitions(), folders);
     int group = qemusGroup(transfer.getVm());
     var readOnly =
         new ReadOnlyReceiver(
             transfer,
             offered,
             new ReadOnlyReceiver.Host(
-                folders, digests, others, path -> qemus.mayRead(transfer.getVm(), path), group));
+                folders,
+                digests,
+                others,
+                templates,
+                path -> qemus.mayRead(transfer.getVm(), path),
+                group));
     List<MovedDisk> published = attempt == NO_ATTEMPT ? List.of() : readOnly.publish();
     List<MovedDisk> own = placement.choose(transfer, offered, others, hadCopies);
     List<MovedDisk> moved = Stream.concat(own.stream(), published.stream()).toList();
@@ -779,22 +810,55 @@ public final class QemuDiskMoves implements DiskMoves {
           endSending(attempt.getDisks());
           boolean watched = sentAttempts.remove(vm, attempt.getId());
           if (ending == Ending.LEFT && (holds.has(vm) || qemus.monitor(vm).isEmpty())) {
-            var others = new OtherGuests(qemus.disksOfOthers(vm));
             holds.release(vm); // The shelf leaves any image that is locked.
-            shelf.take(
-                vm,
-                attempt.getId(),
-                storesOf(attempt.getDisks()),
-                others,
+            Watch watch =
                 !watched
                     ? Watch.RESTARTED
                     : sender != null && sender.areIdleDisksWritten(idleDisks)
                         ? Watch.BROKEN
-                        : Watch.UNBROKEN);
+                        : Watch.UNBROKEN;
+            Set<String> stores = storesOf(attempt.getDisks());
+            if (shelf.take(vm, attempt.getId(), stores, usage.within(SETTLING_PATIENCE), watch)) {
+              waiting.add(vm, attempt.getId(), stores);
+            }
           } else { // A guest of that name is here, and may have the images open.
             shelf.forgetExpected(vm, attempt.getId(), storesOf(attempt.getDisks()));
           }
         });
+  }
+
+  @Override
+  public void consult(Peers peers) {
+    usage.consult(peers);
+  }
+
+  @Override
+  public List<ImageUse> usesHere(String store, List<AskedImage> images) throws IOException {
+    return usage.answer(store, images);
+  }
+
+  @Override
+  public void setAsideWaiting(Runnable onChange) {
+    waiting.retry(this::stillWaits, onChange);
+  }
+
+  /** The hosts are asked outside the VM's lock, or a slow one would hold up the VM's next move. */
+  private boolean stillWaits(WaitingImages.Left left) throws IOException {
+    String vm = left.vm();
+    Set<String> store = Set.of(left.store());
+    // The VM may be back by now, and then its definition is no leftover.
+    String exceptVm = qemus.monitor(vm).isPresent() ? "" : vm;
+    Map<Subject, ImageUse> uses = new HashMap<>();
+    usage
+        .within(ImageUsage.LONG_PATIENCE)
+        .of(
+            shelf.notes(vm, left.attempt(), store).values().stream()
+                .filter(Shelf.Entry::waiting)
+                .map(entry -> new Subject(entry.store(), entry.from(), exceptVm))
+                .toList())
+        .forEach(
+            (subject, use) -> uses.put(new Subject(subject.store(), subject.image(), vm), use));
+    return locked(vm, () -> shelf.take(vm, left.attempt(), store, _ -> uses, Watch.RESTARTED));
   }
 
   /**
@@ -817,6 +881,7 @@ public final class QemuDiskMoves implements DiskMoves {
     Optional<List<FileTime>> writtenAt = closeCopies(receivers.get(vm));
     // Only now does the note tell of a write that has failed.
     SeedNote seed = SeedNote.read(file).orElseThrow(() -> new NoSuchFileException(file.toString()));
+    leaveBackingImages(vm, seed);
     boolean missing = seed.hasAny(folders, copy -> !copy.exists());
     boolean written =
         writtenAt.isPresent() && !missing
@@ -847,6 +912,31 @@ public final class QemuDiskMoves implements DiskMoves {
     receivers.remove(vm);
   }
 
+  /**
+   * Leaves a lent copy under its name if another guest has come to rest on it. No agent brings that
+   * about, so it takes a known user. A half-made disk under the VM's name is a danger, which cannot
+   * wait for a doubt to clear.
+   */
+  private void leaveBackingImages(String vm, SeedNote seed) throws IOException {
+    Map<Subject, SeedNote.Image> copies = new HashMap<>();
+    for (int i = 0; i < seed.places().size(); i++) {
+      SeedNote.Image copy = seed.images().get(i);
+      if (folders.images(copy) instanceof FileImages) {
+        copies.put(new Subject(copy.store(), seed.places().get(i), vm), copy);
+      }
+    }
+    Map<Subject, ImageUse> uses = usage.within(SETTLING_PATIENCE).of(copies.keySet());
+    for (var copy :
+        Maps.filterKeys(copies, place -> ImageUses.isUsed(requireNonNull(uses.get(place))))
+            .entrySet()) {
+      if (!ImageUses.isUsed(usage.useByWriters(copy.getKey(), SETTLING_PATIENCE))) {
+        LOG.warn(
+            "left a copy to a guest that rests on it vm={} image={}", vm, copy.getKey().image());
+        folders.images(copy.getValue()).disown(copy.getValue());
+      }
+    }
+  }
+
   /** The copies that have names are now some guest's disks. Any other is set aside. */
   private void leaveToOthers(String vm, SeedNote seed, Path file) throws IOException {
     LOG.warn("left the copies to whoever has used them vm={} images={}", vm, seed.places());
@@ -870,12 +960,13 @@ public final class QemuDiskMoves implements DiskMoves {
             image.sizeBytes());
       }
     }
-    shelf.take(
-        vm,
-        attempt,
-        seed.images().stream().map(SeedNote.Image::store).collect(toSet()),
-        OtherGuests.NONE,
-        own ? Watch.UNBROKEN : Watch.BROKEN);
+    var _ =
+        shelf.take(
+            vm,
+            attempt,
+            seed.images().stream().map(SeedNote.Image::store).collect(toSet()),
+            usage.within(SETTLING_PATIENCE),
+            own ? Watch.UNBROKEN : Watch.BROKEN);
     for (LentCopy copy : seed.copies(folders)) {
       Files.deleteIfExists(copy.pulse());
     }
@@ -972,8 +1063,14 @@ public final class QemuDiskMoves implements DiskMoves {
     qemus.deleteKeptDefinition(order);
     deletions.obey(
         order,
-        (store, isNamed) ->
-            runLocked(order.getVm(), () -> shelf.delete(order, store, known, isNamed)));
+        store -> {
+          List<Subject> subjects =
+              Workers.await(Workers.begin(() -> shelf.subjectsOf(order, store, known)));
+          Map<Subject, ImageUse> uses =
+              Workers.await(
+                  Workers.begin(() -> usage.within(ImageUsage.LONG_PATIENCE).of(subjects)));
+          return locked(order.getVm(), () -> shelf.delete(order, store, known, uses));
+        });
   }
 
   private QemuCommands monitor(String vm) throws IOException {

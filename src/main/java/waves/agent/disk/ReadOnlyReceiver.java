@@ -32,10 +32,11 @@ import waves.control.proto.Transfer;
  * The destination's end of the read-only files of one stream, such as ISOs, kernels and templates.
  * Many guests may need the same one, and it crosses once for each store.
  *
- * <p>A file that the store already has under its name, with the same hash, is used as it is. Any
- * other is copied into the folder {@code .waves/files}, which all hosts of the store share, by
- * whichever stream has locked it. It gets a name that guests can use only when an attempt needs it.
- * Until then each transfer that wants it holds a hard link, and it is deleted with the last.
+ * <p>A file that the store already has under its name, with the same hash, is used as it is, if it
+ * is no guest's own. Any other is copied into the folder {@code .waves/files}, which all hosts of
+ * the store share, by whichever stream has locked it. It gets a name that guests can use only when
+ * an attempt needs it. Until then each transfer that wants it holds a hard link, and it is deleted
+ * with the last.
  */
 final class ReadOnlyReceiver implements Closeable {
   private static final String POOL = "files";
@@ -50,11 +51,13 @@ final class ReadOnlyReceiver implements Closeable {
   record Host(
       Folders folders,
       FileDigests digests,
-      OtherGuests others,
+      ImageUsers others,
+      Templates templates,
       Predicate<String> mayRead,
       int group) {}
 
-  private record Wanted(OfferedFile offer, String store) {}
+  /** {@code wasLocal} says that it is in no store at its source. */
+  private record Wanted(OfferedFile offer, String store, boolean wasLocal) {}
 
   /** The file that this stream has locked, and is writing. */
   private record Intake(int index, SparseFile partial, ImageStore.Room room) {}
@@ -72,7 +75,11 @@ final class ReadOnlyReceiver implements Closeable {
     this.host = host;
     for (int i = 0; i < offered.size(); i++) {
       String store = transfer.getDisks(i).getStore();
-      offered.get(i).getReadOnlyFilesList().forEach(file -> files.add(new Wanted(file, store)));
+      boolean wasLocal = transfer.getDisks(i).getFromStore().isEmpty();
+      offered
+          .get(i)
+          .getReadOnlyFilesList()
+          .forEach(file -> files.add(new Wanted(file, store, wasLocal)));
     }
     if (!files.stream().map(Wanted::store).allMatch(host.folders.byStore()::containsKey)) {
       files.clear(); // A store such as a Ceph pool holds no files, so the source keeps them all.
@@ -114,14 +121,18 @@ final class ReadOnlyReceiver implements Closeable {
       }
       backing = found.toString();
     }
-    List<Path> places = new ArrayList<>(places(file));
+    List<Path> own = places(file);
+    List<Path> places = new ArrayList<>(own);
     String original = file.offer.getPath();
-    if (host.folders.storeOf(original).isEmpty() && host.mayRead.test(original)) {
+    // A store that is being emptied may be mounted here, though the agent was not told of it.
+    if (file.wasLocal && host.folders.storeOf(original).isEmpty() && host.mayRead.test(original)) {
       places.addFirst(RealPath.parse(original));
     }
     for (Path place : places) {
       if (Files.isRegularFile(place)
-          && host.others.writing(place.toString(), host.folders).isEmpty()
+          && Files.size(place) == file.offer.getLengthBytes()
+          && host.others.writing(ImageKeys.of(place.toString()), transfer.getVm()).isEmpty()
+          && host.templates.mayBeShared(place, transfer.getVm(), own.indexOf(place) > 0)
           && matches(file, place)
           && (!isQcow2(file) || leadsTo(place, backing))) {
         return Optional.of(place);
@@ -323,7 +334,7 @@ final class ReadOnlyReceiver implements Closeable {
       if (find(file, 0).orElse(null) instanceof Path found) { // Another attempt may be faster.
         return found;
       } else if (!Folders.exists(place)
-          && host.others.naming(place.toString(), host.folders).isEmpty()
+          && host.others.naming(ImageKeys.of(place.toString()), transfer.getVm()).isEmpty()
           && tryToPublish(file, place, backing)) {
         return place;
       }
@@ -350,6 +361,7 @@ final class ReadOnlyReceiver implements Closeable {
     }
     host.folders.syncName(file.store, place);
     Files.deleteIfExists(pooled(file, ""));
+    host.templates.published(place);
     return true;
   }
 

@@ -12,24 +12,29 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.disk.ImageStore.Status;
+import waves.agent.disk.ImageUsage.Judge;
+import waves.agent.disk.ImageUsage.Subject;
 import waves.agent.hypervisor.DiskMoves.Known;
+import waves.control.guests.ImageUses;
 import waves.control.proto.DeleteDisks;
+import waves.control.proto.ImageUse;
 import waves.control.proto.SetAside;
-import waves.site.Json;
 
 /**
  * The images that this host has set aside. Each has a note in the hidden folder, which is written
  * before the image is moved, so that any later agent can finish that. An image that is open, or has
- * been written since, may be some guest's only disk, so it is neither listed nor deleted.
+ * been written since, may be some guest's only disk, so it is neither listed nor deleted. Only an
+ * image that {@link ImageUsage} has just found free is set aside or deleted.
  */
 record Shelf(Folders folders) {
   private static final Logger LOG = LoggerFactory.getLogger(Shelf.class);
@@ -45,6 +50,7 @@ record Shelf(Folders folders) {
    * @param mostBytes that it can take, which for a sparse image is far less than its length
    * @param writtenEpochNs when it was last written before it was set aside, or 0 if that is unknown
    * @param kept see {@link SetAside#getKept}
+   * @param waiting its guest has left, and it keeps its name until it is known to be free
    */
   record Entry(
       String vm,
@@ -55,9 +61,29 @@ record Shelf(Folders folders) {
       String to,
       long mostBytes,
       long writtenEpochNs,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean kept) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean kept,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean waiting) {
     private Entry writtenAt(long epochNs) {
-      return new Entry(vm, attempt, store, from, inode, to, mostBytes, epochNs, kept);
+      return new Entry(vm, attempt, store, from, inode, to, mostBytes, epochNs, kept, waiting);
+    }
+
+    private Entry waitingIf(boolean unknown) {
+      return new Entry(
+          vm, attempt, store, from, inode, to, mostBytes, writtenEpochNs, kept, unknown);
+    }
+
+    /** The definitions that its own VM has left behind name it too, and do not count. */
+    private Subject original() {
+      return new Subject(store, from, vm);
+    }
+
+    /** Whether it is a file that has yet to be set aside. */
+    boolean isInPlace(Folders folders) throws IOException {
+      return images(folders) instanceof FileImages files && !files.exists(to);
+    }
+
+    private Subject aside() {
+      return new Subject(store, to, "");
     }
 
     private ImageStore images(Folders folders) throws IOException {
@@ -66,7 +92,16 @@ record Shelf(Folders folders) {
 
     private Entry keptIf(boolean doubtful) {
       return new Entry(
-          vm, attempt, store, from, inode, to, mostBytes, writtenEpochNs, kept || doubtful);
+          vm,
+          attempt,
+          store,
+          from,
+          inode,
+          to,
+          mostBytes,
+          writtenEpochNs,
+          kept || doubtful,
+          waiting);
     }
 
     private boolean isMeantBy(DeleteDisks order, Status aside) {
@@ -99,7 +134,16 @@ record Shelf(Folders folders) {
     Status now = folders.images(store, image).status(image);
     save(
         new Entry(
-            vm, attempt, store, image, now.identity(), to, mostBytes, now.writtenEpochNs(), false));
+            vm,
+            attempt,
+            store,
+            image,
+            now.identity(),
+            to,
+            mostBytes,
+            now.writtenEpochNs(),
+            false,
+            false));
     if (folders.images(store, image).linkTarget(image).orElse(null) instanceof String target) {
       try {
         expect(vm, attempt, TARGETS + index, store, target, mostBytes);
@@ -141,49 +185,97 @@ record Shelf(Folders folders) {
   }
 
   /**
-   * Sets aside what was expected of an attempt in these stores, unless another guest names or uses
-   * it. An image that somebody may have written is marked as kept.
+   * Sets aside what was expected of an attempt in these stores, unless another guest needs it. An
+   * image that somebody may have written is marked as kept.
+   *
+   * @return whether any image waits, because nobody can tell yet whether it is free
    */
-  void take(String vm, long attempt, Collection<String> stores, OtherGuests others, Watch watch)
+  boolean take(String vm, long attempt, Collection<String> stores, Judge judge, Watch watch)
       throws IOException {
     List<Map.Entry<Path, Entry>> notes = new ArrayList<>(notes(vm, attempt, stores).entrySet());
     // A link is known by its target, so it goes first.
     notes.sort(Comparator.comparing(note -> !Files.isSymbolicLink(Path.of(note.getValue().from))));
+    List<Subject> named = new ArrayList<>();
     for (var note : notes) {
       Entry entry = note.getValue();
-      ImageStore images = entry.images(folders);
-      String from = entry.from;
-      String to = entry.to;
-      if (!images.exists(to)
-          && dataOf(from, images) instanceof Status now
-          && now.identity() == entry.inode) {
-        if (others.naming(from, folders).orElse(null) instanceof String other) {
-          LOG.warn(
-              "left an image to another guest that names it vm={} other={} image={}",
-              vm,
-              other,
-              from);
-          continue;
-        } else if (images.hasSnapshots(from)) {
-          LOG.warn(
-              "left an image of which a snapshot was taken during its move vm={} image={}",
-              vm,
-              from);
-          continue;
-        } else if (isInUseAgain(entry, now, note.getKey())) {
-          LOG.warn("left an image that is open or has been written since vm={} image={}", vm, from);
-          continue;
-        }
-        entry = entry.keptIf(isDoubtful(entry, images.status(from), note.getKey(), watch));
-        Folders.save(
-            note.getKey(), entry.writtenAt(images.find(from).orElse(now).writtenEpochNs()));
-        images.setAside(from, to);
-        LOG.info(
-            "set aside vm={} attempt={} from={} to={} kept={}", vm, attempt, from, to, entry.kept);
+      if (!entry.images(folders).isSeed(entry.from) && inPlace(entry) != null) {
+        named.add(entry.original());
       }
-      images.finishSettingAside(from, to);
     }
-    forgetExpected(vm, attempt, stores);
+    Map<Subject, ImageUse> uses = judge.of(named);
+    Set<Path> waiting = new HashSet<>();
+    for (var note : notes) {
+      Entry entry = note.getValue();
+      if (!(inPlace(entry) instanceof Status now)) {
+        entry.images(folders).finishSettingAside(entry.from, entry.to);
+      } else if (mustWait(
+          entry,
+          now,
+          note.getKey(),
+          // No guest's definition names a copy by its hidden name.
+          entry.images(folders).isSeed(entry.from)
+              ? ImageUses.FREE
+              : uses.getOrDefault(entry.original(), ImageUse.getDefaultInstance()),
+          entry.waiting ? Watch.RESTARTED : watch)) {
+        waiting.add(note.getKey());
+      }
+    }
+    forgetExpected(vm, attempt, stores, waiting);
+    return !waiting.isEmpty();
+  }
+
+  /** Null unless the very image that was noted still has its name. */
+  private @Nullable Status inPlace(Entry entry) throws IOException {
+    ImageStore images = entry.images(folders);
+    return !images.exists(entry.to)
+            && dataOf(entry.from, images) instanceof Status now
+            && now.identity() == entry.inode
+        ? now
+        : null;
+  }
+
+  /** Sets one image aside, leaves it for good, or notes that it waits. */
+  private boolean mustWait(Entry entry, Status now, Path note, ImageUse use, Watch watch)
+      throws IOException {
+    ImageStore images = entry.images(folders);
+    String vm = entry.vm;
+    String from = entry.from;
+    boolean isFree = ImageUses.isFree(use);
+    if (ImageUses.isUsed(use)) {
+      LOG.warn(
+          "left an image to another guest vm={} image={} cause=\"{}\"", vm, from, use.getReason());
+      return false;
+    } else if (!isFree && entry.waiting) {
+      return true;
+    } else if (images.hasSnapshots(from)) {
+      LOG.warn(
+          "left an image of which a snapshot was taken during its move vm={} image={}", vm, from);
+      return false;
+    } else if (isInUseAgain(entry, now, note)) {
+      LOG.warn("left an image that is open or has been written since vm={} image={}", vm, from);
+      return false;
+    }
+    Entry judged = entry.keptIf(isDoubtful(entry, images.status(from), note, watch));
+    Folders.save(
+        note, judged.waitingIf(!isFree).writtenAt(images.find(from).orElse(now).writtenEpochNs()));
+    if (!isFree) {
+      LOG.warn(
+          "an image keeps its name until it is known to be free vm={} image={} cause=\"{}\"",
+          vm,
+          from,
+          use.getReason());
+      return true;
+    }
+    images.setAside(from, entry.to);
+    LOG.info(
+        "set aside vm={} attempt={} from={} to={} kept={}",
+        vm,
+        entry.attempt,
+        from,
+        entry.to,
+        judged.kept);
+    images.finishSettingAside(from, entry.to);
+    return false;
   }
 
   /** Null if there is no such image, or it is a link that leads nowhere. */
@@ -214,46 +306,114 @@ record Shelf(Folders folders) {
   }
 
   void forgetExpected(String vm, long attempt, Collection<String> stores) throws IOException {
+    forgetExpected(vm, attempt, stores, Set.of());
+  }
+
+  private void forgetExpected(String vm, long attempt, Collection<String> stores, Set<Path> except)
+      throws IOException {
     for (var note : notes(vm, attempt, stores).entrySet()) {
-      if (!note.getValue().images(folders).exists(note.getValue().to)) {
+      if (!except.contains(note.getKey())
+          && !note.getValue().images(folders).exists(note.getValue().to)) {
         Files.delete(note.getKey());
       }
     }
   }
 
+  /** What must be judged before the images that an order names can be deleted. */
+  List<Subject> subjectsOf(DeleteDisks order, String store, Known known) throws IOException {
+    Map<String, ImageStore> views = new HashMap<>();
+    List<Subject> subjects = new ArrayList<>();
+    for (List<Entry> entries : withForgottenSeeds(store, known).values()) {
+      for (Entry entry : entries) {
+        if (isOrdered(entry, order, views)) {
+          subjects.add(entry.aside());
+          if (hasVacatedName(entry)) {
+            subjects.add(entry.original());
+          }
+        }
+      }
+    }
+    return subjects;
+  }
+
+  private boolean isOrdered(Entry entry, DeleteDisks order, Map<String, ImageStore> views)
+      throws IOException {
+    return entry.vm.equals(order.getVm())
+        && entry
+            .spareIn(view(entry, views))
+            .filter(aside -> entry.isMeantBy(order, aside))
+            .isPresent();
+  }
+
+  /** A guest that names the image as it was called means this one, unless another has that name. */
+  private boolean hasVacatedName(Entry entry) throws IOException {
+    ImageStore images = entry.images(folders);
+    return !entry.from.isEmpty() && !images.isSeed(entry.from) && !images.exists(entry.from);
+  }
+
   /**
-   * An image that is only expected is left, and so is its note.
+   * Deletes the images that an order names and that are free. An image that is only expected is
+   * left, and so is its note.
    *
-   * @param isNamed whether some guest names an image. That one leaves the shelf and is kept, or the
-   *     order would stand until the guest had stopped
+   * <p>One that a guest uses where it lies leaves the shelf, or the order would stand until the
+   * guest had stopped. One that a guest misses under its old name is marked as kept, which ends the
+   * order.
+   *
+   * @param uses the verdicts on its {@link #subjectsOf subjects}
+   * @return whether any image had to stay on the shelf
    */
-  void delete(DeleteDisks order, String store, Known known, Predicate<String> isNamed)
+  boolean delete(DeleteDisks order, String store, Known known, Map<Subject, ImageUse> uses)
       throws IOException {
     Map<String, ImageStore> views = new HashMap<>();
+    boolean heldUp = false;
     for (var note : withForgottenSeeds(store, known).entrySet()) {
       boolean ordered = false;
       boolean needed = false;
       for (Entry entry : note.getValue()) {
-        ImageStore images = view(entry, views);
-        String image = entry.to;
-        if (!entry.vm.equals(order.getVm())
-            || entry.spareIn(images).filter(aside -> entry.isMeantBy(order, aside)).isEmpty()) {
-          needed |= images.exists(image);
-          continue;
-        }
-        ordered = true;
-        Files.deleteIfExists(images.pulseOf(image));
-        if (isNamed.test(images.realName(image)) || entry.images(folders).isOpen(image)) {
-          LOG.warn("kept an image that a guest names, as no longer set aside image={}", image);
+        if (!isOrdered(entry, order, views)) {
+          needed |= view(entry, views).exists(entry.to);
+        } else if (leavesTheShelf(entry, note.getKey(), uses)) {
+          ordered = true;
         } else {
-          images.delete(image);
-          LOG.info("deleted vm={} attempt={} image={}", entry.vm, entry.attempt, image);
+          needed = true;
+          heldUp = true;
         }
       }
       if (ordered && !needed) {
         Files.delete(note.getKey());
       }
     }
+    return heldUp;
+  }
+
+  private boolean leavesTheShelf(Entry entry, Path note, Map<Subject, ImageUse> uses)
+      throws IOException {
+    ImageStore images = entry.images(folders);
+    String image = entry.to;
+    ImageUse unjudged = ImageUse.getDefaultInstance();
+    ImageUse aside = uses.getOrDefault(entry.aside(), unjudged);
+    ImageUse original =
+        hasVacatedName(entry) ? uses.getOrDefault(entry.original(), unjudged) : ImageUses.FREE;
+    if (ImageUses.isUsed(aside) || images.isOpen(image)) {
+      Files.deleteIfExists(images.pulseOf(image));
+      LOG.warn("kept an image that a guest names, as no longer set aside image={}", image);
+    } else if (ImageUses.isUsed(original)) {
+      Folders.save(note, entry.keptIf(true));
+      LOG.warn(
+          "kept an image that a guest misses; move it back image={} to={} cause=\"{}\"",
+          image,
+          entry.from,
+          original.getReason());
+      return false;
+    } else if (ImageUses.both(aside, original) instanceof ImageUse use && !ImageUses.isFree(use)) {
+      LOG.warn("not yet deleted image={} cause=\"{}\"", image, use.getReason());
+      return false;
+    } else {
+      Files.deleteIfExists(images.pulseOf(image));
+      images.delete(image);
+      LOG.info("deleted vm={} attempt={} image={}", entry.vm, entry.attempt, image);
+    }
+    return true;
   }
 
   List<SetAside> list(String store, Known known) throws IOException {
@@ -300,7 +460,16 @@ record Shelf(Folders folders) {
 
   private static Entry entryOf(SeedNote.Image copy) {
     return new Entry(
-        copy.vm(), copy.transfer(), copy.store(), "", 0, copy.file(), copy.sizeBytes(), 0, false);
+        copy.vm(),
+        copy.transfer(),
+        copy.store(),
+        "",
+        0,
+        copy.file(),
+        copy.sizeBytes(),
+        0,
+        false,
+        false);
   }
 
   /** It reads no other store, since any may hang. */
@@ -312,12 +481,16 @@ record Shelf(Folders folders) {
     return notes;
   }
 
+  Collection<Entry> notesIn(String store) throws IOException {
+    return notesIn(store, "aside-").values();
+  }
+
   private Map<Path, Entry> notesIn(String store, String prefix) throws IOException {
     Map<Path, Entry> notes = new TreeMap<>();
     for (Path file :
         folders.hiddenFiles(
             store, "{,%s}%s*%s".formatted(folders.hiddenIn(Path.of(""), ""), prefix, NOTE))) {
-      notes.put(file, Json.MAPPER.readValue(Files.readAllBytes(file), Entry.class));
+      Folders.read(file, Entry.class).ifPresent(entry -> notes.put(file, entry));
     }
     return notes;
   }

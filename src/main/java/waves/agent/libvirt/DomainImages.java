@@ -70,7 +70,9 @@ final class DomainImages {
           all.put(domain.name(), of(domain, libvirt));
         }
       } catch (IOException e) {
-        if (!(e instanceof Refused refusal && refusal.code == Refused.NO_DOMAIN)) {
+        if (!libvirt.connection.isOpen()) {
+          throw e;
+        } else if (!(e instanceof Refused refusal && refusal.code == Refused.NO_DOMAIN)) {
           all.put(domain.name(), new GuestImages(List.of(), "cannot be read: " + e.getMessage()));
         }
       }

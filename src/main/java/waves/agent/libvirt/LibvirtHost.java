@@ -535,16 +535,14 @@ final class LibvirtHost extends DrivenHost
   }
 
   @Override
-  public List<Disk> definedDisks() throws IOException {
-    return disksOfOthers("").values().stream().flatMap(List::stream).toList();
+  public Map<String, GuestImages> imagesOfGuests() throws IOException {
+    return imagesOfDefinitions();
   }
 
   @Override
-  public Map<String, List<Disk>> disksOfOthers(String vm) throws IOException {
+  public Map<String, GuestImages> imagesOfDefinitions() throws IOException {
     try (Libvirt libvirt = attachment.connect()) {
-      return Maps.transformValues(
-          Maps.filterKeys(attachment.images.ofAll(libvirt), other -> !other.equals(vm)),
-          GuestImages::disks);
+      return attachment.images.ofAll(libvirt);
     }
   }
 

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -26,10 +27,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.agent.hypervisor.DiskMoves;
+import waves.agent.hypervisor.Ending;
 import waves.agent.storage.Disk;
 import waves.control.proto.CopyState;
 import waves.control.proto.DiskCopy;
 import waves.control.proto.GuestDisk;
+import waves.control.proto.OfferedDisk;
 import waves.control.proto.Transfer;
 import waves.control.proto.TransferReport.Stage;
 
@@ -172,6 +175,51 @@ class BelongingsIT {
     assertThat(pair.destination.arriving(2))
         .map(MovedDisk::to)
         .contains(folder.resolve("b/install.iso"));
+  }
+
+  /** The name goes again when that guest's attempt is aborted. */
+  @Test
+  void aCopyThatIsLentToAnotherGuestIsNotTakenForATemplate() throws IOException {
+    Path base = add(file("a/base"), "raw", false, "");
+    pair.seed();
+    pair.copy(2);
+    OfferedDisk.Builder clone = OfferedDisk.newBuilder().setPathInFolder("clone");
+    clone.getDiskBuilder().setFormat("raw").setSizeBytes(FILE_BYTES);
+    clone.addReadOnlyFiles(
+        belonging(base, "raw", true, "")
+            .offer()
+            .setPathInFolder("base")
+            .setLengthBytes(FILE_BYTES)
+            .setDigest(new FileDigests().of(base, "raw")));
+    Transfer.Builder transfer = pair.transfer.toBuilder().setId(3).setVm("clone").clearDisks();
+    transfer.addDisksBuilder();
+    List<CopyState> states = new ArrayList<>();
+    var receiver =
+        (DiskReceiver)
+            pair.destination.receive(
+                transfer.build(), DiskMoves.NO_ATTEMPT, List.of(clone.build()), states::add);
+    receiver.close();
+    receiver.closedAt.join();
+    assertThat(folder.resolve("b/base")).hasSameBinaryContentAs(base);
+    assertThat(states.getFirst().getFilesList()).singleElement().matches(file -> !file.getHeld());
+  }
+
+  @Test
+  void anAbortLeavesACopyOnWhichAnotherGuestHasComeToRest() throws IOException {
+    Path base = add(file("a/base"), "raw", false, "");
+    pair.seed();
+    pair.copy(2);
+    pair.defined.add(Disk.file(folder.resolve("b/base").toString(), true));
+    pair.destination.settleDisks(pair.attempt(2), Ending.TURNED_BACK, false);
+    assertThat(folder.resolve("b/base")).hasSameBinaryContentAs(base);
+    assertThat(pair.image("b", 0)).doesNotExist();
+  }
+
+  @Test
+  void anImageThatAnotherGuestWritesByAHardLinkIsNotCopied() throws IOException {
+    Path link = Files.createLink(folder.resolve("link"), pair.image("a", 1));
+    pair.defined.add(Disk.file(link.toString(), false));
+    assertThatIOException().isThrownBy(pair::seed).withMessageContaining("rescue writes it too");
   }
 
   @Test

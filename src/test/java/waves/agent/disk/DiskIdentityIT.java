@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -363,8 +364,20 @@ final class DiskIdentityIT {
   @Test
   void anImageThatAnotherGuestNamesKeepsItsName() throws IOException {
     Path link = Files.createSymbolicLink(folder.resolve("link"), pair.image("a", 0));
-    pair.defined.add(Disk.file(link.toString(), false));
+    pair.defined.add(Disk.file(link.toString(), true));
     pair.assertWhole(List.of(link, Iterables.getOnlyElement(land())));
+  }
+
+  @Test
+  void aMoveIsSettledWhileAGuestCannotBeReadAndItsImagesAreSetAsideLater() throws IOException {
+    pair.doubt = "cannot be read";
+    assertThat(land()).isEmpty();
+    pair.assertWhole("a");
+    pair.doubt = "";
+    var changed = new CompletableFuture<Boolean>();
+    pair.source.setAsideWaiting(() -> changed.complete(true));
+    changed.join();
+    pair.assertWhole(setAside(pair.source));
   }
 
   @Test

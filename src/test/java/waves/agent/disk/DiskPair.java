@@ -2,6 +2,7 @@ package waves.agent.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,6 +38,7 @@ import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.Qmp;
 import waves.agent.reference.QemuPages;
 import waves.agent.storage.Disk;
+import waves.control.guests.ImageUses;
 import waves.control.proto.Attempt;
 import waves.control.proto.DiskCopy;
 import waves.control.proto.Transfer;
@@ -62,6 +65,9 @@ final class DiskPair implements Closeable {
 
   /** What shut-off guests of either host name. */
   final List<Disk> defined = new ArrayList<>();
+
+  /** Why that guest may need other images too. */
+  volatile String doubt = "";
 
   /** While it has any, the guest is shut off at its source, with these disks. */
   final List<Disk> whileShutOff = new ArrayList<>();
@@ -131,86 +137,84 @@ final class DiskPair implements Closeable {
         moreStores.apply(
             new Folders(Map.of("", storage.resolve(host), "other", home.resolve("other")), host));
     var images = new ImageDescriptions(_ -> List.of(), () -> rbdImages);
-    return new QemuDiskMoves(
-        folders,
-        Set.of(),
-        new QemuDiskMoves.Qemus() {
-          @Override
-          public Optional<QemuCommands> monitor(String vm) {
-            return Optional.ofNullable(host.equals("a") ? monitor : null);
-          }
+    var agent =
+        new QemuDiskMoves(
+            folders,
+            Set.of(),
+            new QemuDiskMoves.Qemus() {
+              @Override
+              public Optional<QemuCommands> monitor(String vm) {
+                return Optional.ofNullable(host.equals("a") ? monitor : null);
+              }
 
-          @Override
-          public ImageDescriptions images(String vm) {
-            return images;
-          }
+              @Override
+              public ImageDescriptions images(String vm) {
+                return images;
+              }
 
-          @Override
-          public boolean isShutOff(String vm) {
-            return !whileShutOff.isEmpty();
-          }
+              @Override
+              public boolean isShutOff(String vm) {
+                return !whileShutOff.isEmpty();
+              }
 
-          @Override
-          public List<Disk> storedDisks(String vm) {
-            return whileShutOff;
-          }
+              @Override
+              public List<Disk> storedDisks(String vm) {
+                return whileShutOff;
+              }
 
-          @Override
-          public List<StoredDrive> storedDrives(String vm) {
-            return whileShutOff.stream()
-                .map(disk ->
-                    new StoredDrive(
-                        disk.name(), List.of(new StoredDrive.Image(disk, "raw")), List.of()))
-                .toList();
-          }
+              @Override
+              public List<StoredDrive> storedDrives(String vm) {
+                return whileShutOff.stream()
+                    .map(disk ->
+                        new StoredDrive(
+                            disk.name(), List.of(new StoredDrive.Image(disk, "raw")), List.of()))
+                    .toList();
+              }
 
-          @Override
-          public Path diskSocket(String vm) {
-            return home.resolve("nbd");
-          }
+              @Override
+              public Path diskSocket(String vm) {
+                return home.resolve("nbd");
+              }
 
-          @Override
-          public References references() {
-            return new QemuReferences(folders, home, _ -> Map.of(), QemuPages::new);
-          }
+              @Override
+              public References references() {
+                return new QemuReferences(folders, home, _ -> Map.of(), QemuPages::new);
+              }
 
-          @Override
-          public Optional<Guest> guest(String vm) {
-            return Optional.of(new Guest(vm, Guest.State.RUNNING, 0, 0));
-          }
+              @Override
+              public Optional<Guest> guest(String vm) {
+                return Optional.of(new Guest(vm, Guest.State.RUNNING, 0, 0));
+              }
 
-          @Override
-          public List<Guest> guests() {
-            return List.of();
-          }
+              @Override
+              public List<Guest> guests() {
+                return List.of();
+              }
 
-          @Override
-          public List<Disk> disks(String vm) {
-            return List.of();
-          }
+              @Override
+              public List<Disk> disks(String vm) {
+                return List.of();
+              }
 
-          @Override
-          public Map<String, List<Disk>> disksOfOthers(String vm) {
-            return Map.of("rescue", defined);
-          }
+              @Override
+              public Map<String, GuestImages> imagesOfDefinitions() {
+                return Map.of("rescue", new GuestImages(defined, doubt));
+              }
 
-          @Override
-          public List<Belonging> belongings(String vm, Set<String> unflattenable) {
-            return unflattenable.isEmpty() || ifChainsAreKept.isEmpty()
-                ? belongings
-                : ifChainsAreKept;
-          }
+              @Override
+              public List<Belonging> belongings(String vm, Set<String> unflattenable) {
+                return unflattenable.isEmpty() || ifChainsAreKept.isEmpty()
+                    ? belongings
+                    : ifChainsAreKept;
+              }
 
-          @Override
-          public boolean hasItsBackingImages(String vm) {
-            return !ifChainsAreKept.isEmpty();
-          }
-
-          @Override
-          public List<Disk> definedDisks() {
-            return defined;
-          }
-        });
+              @Override
+              public boolean hasItsBackingImages(String vm) {
+                return !ifChainsAreKept.isEmpty();
+              }
+            });
+    agent.consult((_, asked) -> completedFuture(Collections.nCopies(asked.size(), ImageUses.FREE)));
+    return agent;
   }
 
   void boot(String... options) throws IOException {

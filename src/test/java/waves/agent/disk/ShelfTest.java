@@ -2,6 +2,7 @@ package waves.agent.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,9 +11,13 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import waves.agent.hypervisor.DiskMoves;
+import waves.control.guests.ImageUses;
 import waves.control.proto.DeleteDisks;
 
 final class ShelfTest {
+  private static final ImageUsage.Judge ALL_FREE =
+      images -> Maps.toMap(images, _ -> ImageUses.FREE);
+
   @Test
   void theNotesOfAnEarlierReleaseAreRead(@TempDir Path folder) throws IOException {
     var shelf = new Shelf(new Folders(Map.of("", folder), "a"));
@@ -36,8 +41,9 @@ final class ShelfTest {
     assertThat(shelf.list("", ofAnotherVm))
         .extracting(aside -> Path.of(aside.getPath()))
         .containsExactly(image, seed);
-    shelf.delete(
-        DeleteDisks.newBuilder().setVm("a").setAttempt(2).build(), "", ofAnotherVm, _ -> false);
+    DeleteDisks order = DeleteDisks.newBuilder().setVm("a").setAttempt(2).build();
+    var _ =
+        shelf.delete(order, "", ofAnotherVm, ALL_FREE.of(shelf.subjectsOf(order, "", ofAnotherVm)));
     assertThat(hidden).isEmptyDirectory();
   }
 
@@ -48,7 +54,7 @@ final class ShelfTest {
     Path image = folder.resolve("image");
     for (String content : List.of("first", "second")) {
       shelf.expect("vm", 2, 0, "", Files.writeString(image, content).toString(), Long.MAX_VALUE);
-      shelf.take("vm", 2, List.of(""), OtherGuests.NONE, Shelf.Watch.UNBROKEN);
+      assertThat(shelf.take("vm", 2, List.of(""), ALL_FREE, Shelf.Watch.UNBROKEN)).isFalse();
       assertThat(image).doesNotExist();
     }
     assertThat(shelf.list("", (_, _) -> true))
@@ -65,7 +71,7 @@ final class ShelfTest {
     Path target = Files.createFile(closed.resolve("target"));
     shelf.expect(
         "vm", 2, 0, "", Files.createSymbolicLink(folder.resolve("image"), target).toString(), 1);
-    shelf.take("vm", 2, List.of(""), OtherGuests.NONE, Shelf.Watch.UNBROKEN);
+    assertThat(shelf.take("vm", 2, List.of(""), ALL_FREE, Shelf.Watch.UNBROKEN)).isFalse();
     assertThat(folder.resolve("image")).doesNotExist();
     assertThat(target).exists();
   }

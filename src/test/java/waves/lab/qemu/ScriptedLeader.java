@@ -273,6 +273,10 @@ final class ScriptedLeader implements Connection.Listener<ToScheduler, ToAgent>,
       send(
           host(letter.getHost()), ToAgent.newBuilder().setLetter(letter.toBuilder().setHost(name)));
       return;
+    } else if (message.hasImageQuestion()) { // Each store has only one host.
+      send(host, ToAgent.newBuilder().setImageQuestion(message.getImageQuestion()));
+    } else if (message.hasImageAnswer()) {
+      send(host, ToAgent.newBuilder().setImageAnswer(message.getImageAnswer()));
     } else if (message.hasIndexState()) {
       host.index = message.getIndexState();
     } else if (message.hasJoin()) {

@@ -1,0 +1,187 @@
+package waves.lab.qemu;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIf;
+import waves.agent.hypervisor.Hypervisor;
+import waves.agent.hypervisor.HypervisorDriver;
+import waves.agent.hypervisor.SharedImages;
+import waves.control.proto.AskedImage;
+import waves.control.proto.ImageUse;
+import waves.control.proto.ImageUse.Verdict;
+
+/** Every way in which a real libvirt domain can need an image makes that image used. */
+@EnabledIf(value = "waves.lab.qemu.LibvirtDriverIT#installed", disabledReason = "needs libvirt")
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(240)
+class LibvirtImagesIT {
+  private static final String STORE = "nfs";
+
+  private Path folder;
+  private Path store;
+  private LibvirtDaemon daemon;
+  private Hypervisor agent;
+  private int tests;
+  private String vm = "";
+  private Path base;
+
+  @BeforeAll
+  void startHost() throws IOException {
+    folder = Files.createTempDirectory("li");
+    store = Files.createDirectory(folder.resolve("store"));
+    Path home = Files.createDirectory(folder.resolve("a"));
+    Path script = Programs.unpack("libvirt-host", home.resolve("libvirt-host"));
+    daemon = new LibvirtDaemon(script, home, store, folder.resolve("probes"), home.resolve("log"));
+    daemon.connect().close();
+    URI uri =
+        URI.create(
+            "libvirt:%s?folder=%s&store=%s:%s&only=%s/"
+                .formatted(
+                    LibvirtDaemon.socket(home),
+                    Files.createDirectory(home.resolve("agent")),
+                    STORE,
+                    store,
+                    home));
+    agent = HypervisorDriver.of(uri).attach(uri, "a", () -> {});
+  }
+
+  @AfterAll
+  void endHost() throws IOException {
+    agent.close();
+    daemon.close();
+    MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  @BeforeEach
+  void makeBase() throws IOException {
+    vm = "vm" + ++tests;
+    base = store.resolve(vm + "-base");
+    run("qemu-img create -q -f raw", base, "1M");
+    assertThat(useOfBase().getVerdict()).isEqualTo(Verdict.FREE);
+  }
+
+  @Test
+  void aSnapshotStillRestsOnABaseThatItsGuestHasLeft() throws IOException {
+    Path overlay = overlay("qcow2", base, "raw");
+    define(fileDisk("qcow2", overlay));
+    virsh("snapshot-create-as", vm, "good", "--disk-only");
+    Path top = overlay.resolveSibling(overlay.getFileName() + ".good");
+    run("qemu-img rebase -f qcow2 -b", "", top);
+    virsh("detach-disk", vm, "vda", "--config");
+    virsh("attach-disk", vm, top, "vda", "--subdriver=qcow2", "--config");
+    assertUsed();
+  }
+
+  @Test
+  void aSavedGuestHasTheDisksThatItWasSavedWith() throws IOException {
+    define("");
+    virsh("start", vm);
+    virsh("attach-disk", vm, overlay("qcow2", base, "raw"), "vda", "--subdriver=qcow2", "--live");
+    virsh("managedsave", vm);
+    assertUsed();
+  }
+
+  @Test
+  void aVolumeOfAPoolThatIsNotActiveHasItsChain() throws IOException {
+    Path overlay = overlay("qcow2", base, "raw");
+    virsh("pool-define-as", vm, "dir", "--target", store);
+    define(
+        "<disk type='volume'><driver type='qcow2'/><source pool='%s' volume='%s'/><target dev='vda'/></disk>"
+            .formatted(vm, overlay.getFileName()));
+    assertUsed();
+  }
+
+  @Test
+  void anImageOfAnotherFormatHasItsChain() throws IOException {
+    define(fileDisk("qed", overlay("qed", base, "raw")));
+    assertUsed();
+  }
+
+  @Test
+  void aChainOfMoreThanAHundredImagesIsRead() throws IOException {
+    String chain = "<format type='raw'/><source file='%s'/><backingStore/>".formatted(base);
+    for (int i = 0; i < 150; i++) {
+      chain =
+          "<format type='qcow2'/><source file='%s'/><backingStore type='file'>%s</backingStore>"
+              .formatted(store.resolve(vm + "-" + i), chain);
+    }
+    define(
+        fileDisk("qcow2", store.resolve(vm))
+            .replace("</disk>", "<backingStore type='file'>" + chain + "</backingStore></disk>"));
+    assertUsed();
+  }
+
+  @Test
+  void noImageIsFreeWhileAHeaderCannotBeRead() throws IOException {
+    Path damaged = Files.writeString(store.resolve(vm), "no header");
+    define(fileDisk("qcow2", damaged));
+    ImageUse use = useOfBase();
+    virsh("undefine", vm);
+    assertThat(use.getVerdict()).isEqualTo(Verdict.UNKNOWN);
+    assertThat(use.getReason()).contains(vm, damaged.toString());
+  }
+
+  private void assertUsed() throws IOException {
+    assertThat(useOfBase().getReason()).isEqualTo(vm + " uses it");
+  }
+
+  private ImageUse useOfBase() throws IOException {
+    AskedImage asked = AskedImage.newBuilder().setName(vm + "-base").build();
+    return agent
+        .capability(SharedImages.class)
+        .orElseThrow()
+        .usesHere(STORE, List.of(asked))
+        .getFirst();
+  }
+
+  private Path overlay(String format, Path lower, String lowerFormat) throws IOException {
+    Path overlay = store.resolve(vm + "-overlay");
+    run("qemu-img create -q -f", format, "-F", lowerFormat, "-b", lower, overlay);
+    return overlay;
+  }
+
+  private static String fileDisk(String format, Path file) {
+    return "<disk type='file'><driver type='%s'/><source file='%s'/><target dev='vda'/></disk>"
+        .formatted(format, file);
+  }
+
+  private void define(String disks) throws IOException {
+    String xml =
+        """
+        <domain type='qemu'><name>%s</name><memory>16384</memory>
+        <os><type arch='x86_64' machine='pc'>hvm</type></os><features><acpi/></features>
+        <devices><controller type='usb' model='none'/><memballoon model='none'/>%s</devices></domain>
+        """;
+    virsh("define", Files.writeString(folder.resolve("domain.xml"), xml.formatted(vm, disks)));
+  }
+
+  private void virsh(Object... words) throws IOException {
+    run("virsh -c qemu+unix:///session?socket=" + LibvirtDaemon.socket(daemon.home), words);
+  }
+
+  private static void run(String words, Object... more) throws IOException {
+    Process process =
+        new ProcessBuilder(
+                Stream.concat(Stream.of(words.split(" ")), Stream.of(more).map(String::valueOf))
+                    .toList())
+            .redirectErrorStream(true)
+            .start();
+    String said = process.inputReader(UTF_8).readAllAsString();
+    assertThat(process.onExit().join().exitValue()).as(said).isZero();
+  }
+}
