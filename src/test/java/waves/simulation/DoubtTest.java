@@ -179,7 +179,10 @@ class DoubtTest {
 
   @Test
   void anEarlierAttemptsDoubtResolvesNoLaterOne() {
-    drill.simulation.injector.cutPower(inDoubt());
+    String first = inDoubt();
+    drill.simulation.injector.cutPower(first);
+    assertThat(resolve().getMessage()).contains(first + " does not answer");
+    hostOff(first);
     drill.at(
         Fault.Step.RESUME,
         attempt -> drill.fault(Fault.Action.CUT_OUT, attempt.getDestination(), 60));
@@ -500,5 +503,31 @@ class DoubtTest {
 
   private VmStatus vm() {
     return drill.look(StatusReader::snapshot).vms().getFirst();
+  }
+
+  @Test
+  void aGuestIsNotGivenBackWhileASilentHostMayRunIt() {
+    String destination = powerFailsAfterTheResume();
+    hostOff(destination);
+    String third = destination.equals("b2") ? "b1" : "b2";
+    boot(third);
+    drill.fault(Fault.Action.KILL, third, 30).pass(1);
+
+    assertThat(resolve().getMessage()).contains(third + " does not answer");
+    drill.pass(40);
+    assertThat(resolve().getMessage()).contains("vm0 is on " + third);
+    assertThat(hypervisor("a0").running()).isEmpty();
+  }
+
+  @Test
+  void norWhileAHostThatTheFilesLackRunsIt() {
+    String destination = powerFailsAfterTheResume();
+    hostOff(destination);
+    String spare = destination.equals("b2") ? "b1" : "b2";
+    drill.survey(site.withHosts(site.hosts().stream().filter(host -> !host.name().equals(spare)).toList()));
+    boot(spare);
+
+    assertThat(resolve().getMessage()).contains("vm0 is on " + spare);
+    assertThat(hypervisor("a0").running()).isEmpty();
   }
 }

@@ -1,5 +1,7 @@
 package waves.control.leader.moves;
 
+import java.util.stream.Stream;
+import waves.control.proto.AgentState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.DoubleConsumer;
@@ -17,15 +19,12 @@ import waves.site.Host;
 
 /** Checks the operator's word in a {@code resolve} against what the agents say. */
 public final class Resolutions {
-  /** The longest that a word on a VM waits for the hosts to list their guests afresh. */
-  private static final double RELISTING_S = 2;
-
   /**
-   * The same for the source, without whose listing the word is refused. Its agent first finishes
-   * any listing that it has begun, and gives up on one only after 5 s. A follower forwards a
-   * command for 10 s.
+   * The longest that a word on a VM waits for the hosts to list their guests afresh. It is refused
+   * without them. An agent first finishes any listing that it has begun, and gives up on one only
+   * after 5 s. A follower forwards a command for 10 s.
    */
-  private static final double SOURCE_RELISTING_S = 9.5;
+  private static final double RELISTING_S = 9.5;
 
   private record Held(Command command, DoubleConsumer submit, long relist, double sinceS) {}
 
@@ -35,7 +34,7 @@ public final class Resolutions {
   private final double rollCallEndsAtS;
   private final List<Held> held = new ArrayList<>();
 
-  /** While a command is submitted, its own request for listings. Others may have followed it. */
+  /** While a command is submitted, a number that only the listings begun since it have reached. */
   private long relist;
 
   public Resolutions(
@@ -53,8 +52,9 @@ public final class Resolutions {
       submitIfKnown(new Held(command, submit, 0, Session.LONG_AGO), nowS);
       return;
     }
+    long before = registry.nextRequest();
     registry.relistAll();
-    submitIfKnown(new Held(command, submit, flight.sender.relist, nowS), nowS);
+    submitIfKnown(new Held(command, submit, before, nowS), nowS);
   }
 
   public void tick(double nowS) {
@@ -71,15 +71,11 @@ public final class Resolutions {
         each.command.hasResolveHostOff()
             && nowS < rollCallEndsAtS
             && !registry.isConnected(each.command.getResolveHostOff());
-    double waitedS = nowS - each.sinceS;
-    boolean unlisted =
-        waitedS < RELISTING_S && (registry.relisting() > 0 || registry.isCallingRoll());
-    boolean sourceIsListing =
-        waitedS < SOURCE_RELISTING_S
-            && inDoubt(each.command) instanceof LeaderAttempt flight
-            && registry.reachable(flight.sender.host)
-            && !flight.sender.isThroughWith(each.relist);
-    if (unheard || unlisted || sourceIsListing) {
+    boolean listing =
+        nowS - each.sinceS < RELISTING_S
+            && (registry.isCallingRoll()
+                || hosts().anyMatch(host -> registry.isConnected(host) && !isThrough(host, each.relist)));
+    if (unheard || listing) {
       held.add(each);
     } else {
       relist = each.relist;
@@ -138,10 +134,7 @@ public final class Resolutions {
     } else if (ledger.agent(source).getOff()) {
       return null;
     }
-    boolean listed =
-        flight.sender.isThroughWith(flight.sender.relist)
-            || (relist != 0 && flight.sender.isThroughWith(relist));
-    if (!registry.reachable(source) || !listed) {
+    if (!registry.reachable(source) || !isThrough(source, relist)) {
       return "%s does not answer, so it is not known to hold its copy of %s; start its agent, or if that host is off, resolve the host first"
           .formatted(source, vm);
     }
@@ -151,14 +144,37 @@ public final class Resolutions {
       return null; // No copy is left that could run beside another.
     }
     // The source's own report says what it holds, and its listing may be from before the stop.
-    return ledger.fleet().site().hosts().stream()
-        .map(Host::name)
-        .filter(host -> !host.equals(source) && holdsAnother(host, flight))
+    List<String> others = hosts().filter(host -> !host.equals(source)).toList();
+    return Stream.concat(
+            others.stream()
+                .filter(host -> holdsAnother(host, flight))
+                .map(host ->
+                    "%s is on %s, so it could run twice; end either that guest or the stopped copy on %s"
+                        .formatted(vm, host, source)),
+            others.stream()
+                .filter(host -> !hasListed(host))
+                .map(host ->
+                    "%s does not answer, and %s could run twice if it has been booted there; start its agent, or if that host is off, resolve the host first"
+                        .formatted(host, vm)))
         .findFirst()
-        .map(host ->
-            "%s is on %s, so it could run twice; end either that guest or the stopped copy on %s"
-                .formatted(vm, host, source))
         .orElse(null);
+  }
+
+  /** Every host that has had an agent and is not declared off, even if the files lack it. */
+  private Stream<String> hosts() {
+    return ledger.agents().stream()
+        .filter(agent -> agent.getIncarnation() > 0 && !agent.getOff())
+        .map(AgentState::getHost);
+  }
+
+  /** Whether the host has answered that request for listings, or its hypervisor cannot. */
+  private boolean isThrough(String host, long request) {
+    return registry.find(host) instanceof Session session
+        && (session.isThroughWith(session.relist) || session.isThroughWith(request));
+  }
+
+  private boolean hasListed(String host) {
+    return isThrough(host, relist) && registry.session(host).hypervisorAnswers();
   }
 
   /** Whether the destination has the guest whole, and the source has nothing to resume. */
@@ -171,7 +187,7 @@ public final class Resolutions {
 
   /** A revert ends the destination's own stopped copy, and no other. */
   private boolean holdsAnother(String host, LeaderAttempt flight) {
-    Listing listing = registry.currentListing(host);
+    Listing listing = registry.find(host) instanceof Session session ? session.listing : null;
     boolean ownStopped =
         host.equals(flight.receiver.host)
             && flight.reports.destination().getCopy() != GuestState.ABSENT;

@@ -1,0 +1,14 @@
+# `resolve` resumed a guest that ran on a third host
+
+**Fixed. Found by** a model-run test of the core, on real processes. A destination died after the commit and was declared off. The guest was booted on a third host,
+whose agent was down or which the files lacked. `waves resolve VM` then resumed the source's copy too.
+
+**Cause.** `Resolutions` walked only the files' hosts, and took a host with no current listing for one without the guest. A listing was also "not current" for a moment after any finished move.
+
+**Fix.** The word needs a listing that was begun after the command, from every host that has had an agent and is not declared off. It waits 9.5 s for them, as it did for the source.
+
+**Cost.** One silent host anywhere holds up `resolve VM`, and so keeps that guest stopped, until its agent is back or it is declared off. The refusal names the host.
+
+**Tests.** `DoubtTest.aGuestIsNotGivenBackWhileASilentHostMayRunIt`, and `norWhileAHostThatTheFilesLackRunsIt`.
+`anEarlierAttemptsDoubtResolvesNoLaterOne` had a silent destination pass, and now demands the refusal before it declares that host off.
+`RegionNightsTest.aVmWhoseCommitIsRevertedLate…` declares it off too.
