@@ -1,5 +1,8 @@
 package waves.control.ledger;
 
+import waves.control.proto.Request;
+import waves.control.ledger.rows.NamedRequests;
+import waves.control.ledger.inventory.HallRack;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
@@ -117,6 +120,26 @@ final class AddedHosts {
                 host, "it may be %s, which takes no guests, under a new name".formatted(gone)));
   }
 
+  /** Adds the hosts that join a drained hall's rack, and would take guests until their turn. */
+  private static void guardDrainedHalls(Ledger ledger, Difference change, Map<String, String> reasons) {
+    for (Request drain : ledger.fleet().hostDrains().open()) {
+      if (NamedRequests.isEmptyingAHall(drain) && drain.getAtOnce() != 0) {
+        Set<String> out = Set.copyOf(drain.getOutList());
+        for (Host host : change.next().hostsOf(drain.getSubject().getHall())) {
+          List<Host> rack = change.old().hostsOf(HallRack.of(host));
+          if (!out.contains(host.name())
+              && !rack.isEmpty()
+              && rack.stream().allMatch(old -> out.contains(old.name()))) {
+            reasons.put(
+                host.name(),
+                "it waits for its turn in drain %s, and its rack may have been called safe"
+                    .formatted(drain.getName()));
+          }
+        }
+      }
+    }
+  }
+
   /** Before the ledger takes the files. Returns what the operator should be told, or nothing. */
   static String cordon(Ledger ledger, Difference change) {
     SiteIndex old = change.old();
@@ -153,6 +176,7 @@ final class AddedHosts {
               reasons.put(host, "it may be the cordoned %s under a new name".formatted(dropped)));
     }
     guardAgainstDrains(ledger, change, inbound, reasons);
+    guardDrainedHalls(ledger, change, reasons);
     reasons.keySet().removeAll(cordoned);
     if (reasons.isEmpty()) {
       return "";

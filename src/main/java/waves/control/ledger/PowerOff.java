@@ -1,5 +1,6 @@
 package waves.control.ledger;
 
+import java.util.Map;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
@@ -24,6 +25,7 @@ import waves.site.Host;
  * @param hall the one that is being emptied
  * @param settling the hosts that have their own side of an attempt to carry out
  * @param drained the hosts that a host drain has out
+ * @param givenBackByProgram those of them to which guests can come once a drain's program ends
  * @param closed these are the facts of an earlier evacuation, which say nothing of now
  */
 public record PowerOff(
@@ -32,9 +34,10 @@ public record PowerOff(
     Inbound inbound,
     Set<String> cordoned,
     Set<String> drained,
+    Set<String> givenBackByProgram,
     boolean closed) {
   public static final PowerOff NONE =
-      new PowerOff("", Set.of(), Inbound.NONE, Set.of(), Set.of(), false);
+      new PowerOff("", Set.of(), Inbound.NONE, Set.of(), Set.of(), Set.of(), false);
 
   /** As the API's state of a host. */
   public enum State {
@@ -85,13 +88,23 @@ public record PowerOff(
                 host ->
                     !fleet.files().isBeingEmptied(host)
                         || !fleet.hostDrains().isHeldByProgramAlone(host)));
+    Inbound inbound = Inbound.of(ledger);
     return new PowerOff(
         ledger.fleet().site().evacuation().from(),
         Set.copyOf(Sets.union(settling(ledger.attempts().all()), ledger.bookings().hosts())),
-        Inbound.of(ledger),
+        inbound,
         ledger.controls().cordoned(),
         drained,
+        Set.copyOf(Sets.filter(drained, host -> isGivenBackByProgram(ledger, inbound, host))),
         closed);
+  }
+
+  private static boolean isGivenBackByProgram(Ledger ledger, Inbound inbound, String name) {
+    Fleet fleet = ledger.fleet();
+    return fleet.hostDrains().havingOut(name).stream().noneMatch(drain -> drain.getRunner().isEmpty())
+        && !ledger.controls().cordoned().contains(name)
+        && fleet.findHost(name) instanceof Host host
+        && (inbound.returning() != null || !fleet.scopes().closes(host));
   }
 
   /** A host that has settled is through with an attempt, though the other may never be. */
@@ -134,6 +147,18 @@ public record PowerOff(
               .formatted(host, unknownVms, unknownVms == 1 ? "" : "s"));
     }
     return new Verdict(reservation == null ? State.EMPTY : State.RESERVED, reservation);
+  }
+
+  /**
+   * Turns the verdict on a host into one for its rack. A host is empty for the drain whose program
+   * works on it, but that program gives it back with no further command.
+   */
+  public Verdict forRack(String host, Verdict verdict) {
+    return verdict.reason() == null && givenBackByProgram.contains(host)
+        ? new Verdict(
+            verdict.state() == State.OFF ? State.OFF : State.RESERVED,
+            host + " takes guests again when its drain's --when-empty program ends")
+        : verdict;
   }
 
   /** The caveat for a safe rack that has these hosts, which were declared off. */

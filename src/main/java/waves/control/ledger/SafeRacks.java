@@ -48,7 +48,7 @@ public final class SafeRacks {
     Verdict unknown =
         hosts.isEmpty() ? new Verdict(State.UNKNOWN, "the inventory no longer has it") : null;
     for (Host host : hosts) {
-      Verdict verdict = verdicts.apply(host);
+      Verdict verdict = rule.forRack(host.name(), verdicts.apply(host));
       if (verdict.state() == State.UNKNOWN) {
         unknown = verdict;
       } else if (verdict.reason() != null) {

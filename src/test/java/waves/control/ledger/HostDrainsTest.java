@@ -408,4 +408,15 @@ class HostDrainsTest {
     log.cross("db2", "c1", true);
     log.cross("db1", "c2", true);
   }
+
+  @Test
+  void aHostThatFilesAddToARackOfADrainedHallTakesNoGuestsWhileItWaitsForItsTurn() {
+    drain(of().setHall("c").addToHalls("b").setAtOnce(2));
+
+    Site more = SITE.withHosts(Stream.concat(SITE.hosts().stream(), Stream.of(host("c3"))).toList());
+    log.survey(more);
+
+    assertThat(log.ledger.controls().emptied()).containsExactlyInAnyOrder("c1", "c2");
+    assertThat(log.ledger.controls().cordoned()).containsExactly("c3");
+  }
 }

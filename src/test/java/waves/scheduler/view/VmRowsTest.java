@@ -228,7 +228,7 @@ class VmRowsTest {
               "",
               Set.of(),
               Map.of());
-      var rule = new PowerOff("a", inMove, inbound, cordoned, Set.of(), false);
+      var rule = new PowerOff("a", inMove, inbound, cordoned, Set.of(), Set.of(), false);
       HostRows.Sheet sheet = index.hosts(site, VmTable.of(vms), hosts, Map.of(), rule);
       assertThat(sheet)
           .isEqualTo(new VmIndex().hosts(site, VmTable.of(vms), hosts, Map.of(), rule));
