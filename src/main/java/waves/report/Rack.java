@@ -12,7 +12,7 @@ import waves.site.Host;
 import waves.site.Site;
 
 /**
- * One rack of the hall that is being emptied.
+ * One rack of a hall that is being emptied. Several halls may have a rack of its name.
  *
  * @param vms how many it held at the start
  * @param left how many it holds now, or will at the end of a plan
@@ -21,6 +21,7 @@ import waves.site.Site;
  * @param reasons what keeps a cluster from calling it safe, or else the word that this rests on
  */
 public record Rack(
+    String hall,
     String rack,
     RackState state,
     List<String> hosts,
@@ -38,7 +39,7 @@ public record Rack(
     /** No VM is known to be there, but a host does not answer or a VM was never seen. */
     @JsonEnumDefaultValue
     UNKNOWN,
-    /** Empty, but a move back may yet put a guest there. */
+    /** Empty, but something that was already asked for may yet put a guest there. */
     RESERVED,
     OCCUPIED
   }
@@ -57,7 +58,8 @@ public record Rack(
       List<VmRow> own = own(hosts, byHome);
       int left = (int) own.stream().filter(vm -> Double.isInfinite(vm.leftS())).count();
       RackState state = left == 0 ? RackState.EMPTY : RackState.OCCUPIED;
-      racks.add(of(rack, state, hosts, byHome, left, List.of(), List.of()));
+      racks.add(
+          of(site.evacuation().from(), rack, state, hosts, byHome, left, List.of(), List.of()));
     });
     return racks;
   }
@@ -69,6 +71,7 @@ public record Rack(
 
   /** A rack, with its past taken from the VMs that started on its hosts. */
   public static Rack of(
+      String hall,
       String rack,
       RackState state,
       List<String> hosts,
@@ -79,7 +82,8 @@ public record Rack(
     List<VmRow> own = own(hosts, byHome);
     double lastS = own.stream().mapToDouble(VmRow::leftS).filter(Double::isFinite).max().orElse(0);
     Double emptyS = state == RackState.SAFE || state == RackState.EMPTY ? lastS : null;
-    return new Rack(rack, state, hosts, Math.max(own.size(), left), left, emptyS, silent, reasons);
+    return new Rack(
+        hall, rack, state, hosts, Math.max(own.size(), left), left, emptyS, silent, reasons);
   }
 
   private static List<VmRow> own(List<String> hosts, Map<String, List<VmRow>> byHome) {

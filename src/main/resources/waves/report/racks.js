@@ -7,7 +7,7 @@ const MOST_NAMED = 24;
 const STATE_WORDS = {
   SAFE: "safe to power off",
   UNKNOWN: "unknown",
-  RESERVED: "kept for a move back",
+  RESERVED: "reserved",
   EMPTY: "emptied",
   OCCUPIED: "occupied",
 };
@@ -24,9 +24,9 @@ function standing(rack, clock) {
   return `${MARKS[rack.state]} ${rack.state.toLowerCase()}`;
 }
 
-function tile(rack, hall, named, clock, search) {
+function tile(rack, named, clock, search) {
   const share = Math.max(0.1, rack.left / rack.vms || 0);
-  const lines = [`${rack.rack} in ${hall}`, standing(rack, clock), ...rack.reasons];
+  const lines = [`${rack.rack} in ${rack.hall}`, standing(rack, clock), ...rack.reasons];
   return html(
     "button",
     {
@@ -74,14 +74,7 @@ function emptying(report, height, clock) {
   );
 }
 
-/** Once a live page is out of date, it calls no rack safe. */
-export function showRacks(report, clock, stale, search) {
-  // Both halls may use the same rack names, and a return swaps the halls.
-  const hall = report.heading.from_hall;
-  const unheard = { state: "UNKNOWN", empty_s: null, reasons: ["this page is out of date"] };
-  const racks = report.racks
-    .map((rack) => (stale && rack.state === "SAFE" ? { ...rack, ...unheard } : rack))
-    .sort((one, other) => byName(one.rack, other.rack));
+function ofHall(report, hall, racks, clock, search) {
   const inState = (state) => racks.filter((rack) => rack.state === state);
   const keys = Object.entries(STATE_WORDS)
     .filter(([state]) => inState(state).length > 0)
@@ -95,33 +88,45 @@ export function showRacks(report, clock, stale, search) {
       some.map((rack, i) => [i > 0 && ", ", html("span", {}, rack.rack)]),
     );
   const named = racks.length <= MOST_NAMED;
+  return [
+    title(
+      `${count(racks.length, "rack")} in ${hall}`,
+      ...keys,
+      racks.some((rack) => rack.silent.length > 0) && legend("silent", "has a silent host"),
+      racks.some(isOnWord) && legend("on-word", "on your word"),
+    ),
+    html(
+      "div",
+      { class: named ? "tiles named" : "tiles" },
+      racks.map((rack) => tile(rack, named, clock, search)),
+    ),
+    report.burn_down.length > 0 && emptying({ ...report, racks }, named ? 150 : 90, clock),
+    list(
+      inState("SAFE").filter((rack) => !isOnWord(rack)),
+      "GOOD",
+      `Safe to power off in ${hall}: `,
+    ),
+    list(
+      racks.filter(isOnWord),
+      "WARNING",
+      `Safe to power off in ${hall} only on your word that a host is off: `,
+    ),
+    list(inState("UNKNOWN"), "WARNING", `Unknown in ${hall}, so leave on: `),
+    list(inState("RESERVED"), "WARNING", `Guests may still come to ${hall}, so leave on: `),
+  ];
+}
+
+/** Once a live page is out of date, it calls no rack safe. */
+export function showRacks(report, clock, stale, search) {
+  const unheard = { state: "UNKNOWN", empty_s: null, reasons: ["this page is out of date"] };
+  const racks = report.racks
+    .map((rack) => (stale && rack.state === "SAFE" ? { ...rack, ...unheard } : rack))
+    .sort((one, other) => byName(one.rack, other.rack));
+  // Halls may use the same rack names, and the heading of a return names other halls than these.
+  const halls = new Set(report.racks.map((rack) => rack.hall));
+  const inHall = (hall) => racks.filter((rack) => rack.hall === hall);
   show(
     "racks",
-    racks.length > 0 && [
-      title(
-        `${count(racks.length, "rack")} in ${hall}`,
-        ...keys,
-        racks.some((rack) => rack.silent.length > 0) && legend("silent", "has a silent host"),
-        racks.some(isOnWord) && legend("on-word", "on your word"),
-      ),
-      html(
-        "div",
-        { class: named ? "tiles named" : "tiles" },
-        racks.map((rack) => tile(rack, hall, named, clock, search)),
-      ),
-      report.burn_down.length > 0 && emptying({ ...report, racks }, named ? 150 : 90, clock),
-      list(
-        inState("SAFE").filter((rack) => !isOnWord(rack)),
-        "GOOD",
-        `Safe to power off in ${hall}: `,
-      ),
-      list(
-        racks.filter(isOnWord),
-        "WARNING",
-        `Safe to power off in ${hall} only on your word that a host is off: `,
-      ),
-      list(inState("UNKNOWN"), "WARNING", `Unknown in ${hall}, so leave on: `),
-      list(inState("RESERVED"), "WARNING", `Kept for a move back to ${hall}, so leave on: `),
-    ],
+    [...halls].flatMap((hall) => ofHall(report, hall, inHall(hall), clock, search)),
   );
 }

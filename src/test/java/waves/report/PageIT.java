@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static waves.scheduler.LocalCluster.OPERATOR;
 import static waves.scheduler.LocalCluster.VIEWER;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -307,6 +308,41 @@ class PageIT {
         softly.assertThat(browser.texts(NAMES)).as(query).containsExactly("web");
       }
       softly.assertAll();
+    }
+  }
+
+  @Test
+  void eachRackIsNamedWithItsOwnHallWhateverTheHeadingSays() throws IOException {
+    String night =
+        """
+        {"status": {"state": "DONE", "epoch_ms": 30000, "from_hall": "a", "to_hall": "b",
+          "vms": {}, "links": [], "racks": {"reserved": [], "safe_on_word": []},
+          "hosts": {"cordoned": [], "unlisted": [], "silent_guests": [], "strays": [],
+            "failing": [], "slow": []},
+          "drains": [{"name": "old", "hall": "c", "state": "RUNNING", "to_halls": ["b"],
+            "hosts": [{"host": "c-1", "stage": "EMPTYING", "shut_off": []},
+              {"host": "c-2", "stage": "EMPTY", "shut_off": []}]}],
+          "failed_programs": [], "stopped": [], "moving": [], "splits": [], "warnings": [],
+          "waiting": [], "gone": []},
+         "vms": [],
+         "hosts": [{"host": "a-1", "hall": "a", "rack": "r1", "state": "EMPTY"},
+           {"host": "a-2", "hall": "a", "rack": "r2", "state": "OCCUPIED", "vms": 1},
+           {"host": "b-1", "hall": "b", "rack": "r1", "state": "OCCUPIED", "vms": 4},
+           {"host": "c-1", "hall": "c", "rack": "r1", "state": "OCCUPIED", "vms": 1},
+           {"host": "c-2", "hall": "c", "rack": "r2", "state": "EMPTY"}],
+         "usage": [], "actions": []}
+        """;
+    ObjectNode report =
+        Json.MAPPER.valueToTree(EvacuationReport.of(Json.MAPPER.readValue(night, Night.class)));
+    // As the heading of a return from several halls has them.
+    report.withObject("heading").put("from_hall", "b, c").put("to_hall", "a");
+    try (var browser = new Browser()) {
+      browser.open(
+          ReportFiles.write(Json.MAPPER.treeToValue(report, Report.class), folder)
+              .toUri()
+              .toString());
+      assertThat(browser.texts(".rack-list"))
+          .containsExactly("Safe to power off in a: r1", "Safe to power off in c: r2");
     }
   }
 

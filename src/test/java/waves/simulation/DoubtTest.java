@@ -524,7 +524,8 @@ class DoubtTest {
     String destination = powerFailsAfterTheResume();
     hostOff(destination);
     String spare = destination.equals("b2") ? "b1" : "b2";
-    drill.survey(site.withHosts(site.hosts().stream().filter(host -> !host.name().equals(spare)).toList()));
+    drill.survey(
+        site.withHosts(site.hosts().stream().filter(host -> !host.name().equals(spare)).toList()));
     boot(spare);
 
     assertThat(resolve().getMessage()).contains("vm0 is on " + spare);

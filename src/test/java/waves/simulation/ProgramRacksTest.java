@@ -1,10 +1,10 @@
 package waves.simulation;
 
-import waves.control.ledger.inventory.Inventories;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
 import waves.control.proto.Cordon;
@@ -21,7 +21,11 @@ class ProgramRacksTest {
     drill.ask(
         Command.newBuilder()
             .setDrain(
-                AskDrain.newBuilder().setHall("a").addRacks("r0").setPutBack(true).setRunner(runner)));
+                AskDrain.newBuilder()
+                    .setHall("a")
+                    .addRacks("r0")
+                    .setPutBack(true)
+                    .setRunner(runner)));
     return drill.pass(60).lookAtRacks().status().racks().safe();
   }
 

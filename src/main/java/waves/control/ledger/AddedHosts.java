@@ -1,8 +1,5 @@
 package waves.control.ledger;
 
-import waves.control.proto.Request;
-import waves.control.ledger.rows.NamedRequests;
-import waves.control.ledger.inventory.HallRack;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
@@ -17,10 +14,13 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import waves.control.ledger.inventory.HallRack;
 import waves.control.ledger.inventory.InventoryIntake.Difference;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.ledger.rows.EvacuationScopes;
+import waves.control.ledger.rows.NamedRequests;
 import waves.control.proto.AgentState;
+import waves.control.proto.Request;
 import waves.site.Host;
 
 /**
@@ -121,7 +121,8 @@ final class AddedHosts {
   }
 
   /** Adds the hosts that join a drained hall's rack, and would take guests until their turn. */
-  private static void guardDrainedHalls(Ledger ledger, Difference change, Map<String, String> reasons) {
+  private static void guardDrainedHalls(
+      Ledger ledger, Difference change, Map<String, String> reasons) {
     for (Request drain : ledger.fleet().hostDrains().open()) {
       if (NamedRequests.isEmptyingAHall(drain) && drain.getAtOnce() != 0) {
         Set<String> out = Set.copyOf(drain.getOutList());

@@ -1,6 +1,5 @@
 package waves.control.ledger;
 
-import java.util.Map;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
@@ -101,7 +100,8 @@ public record PowerOff(
 
   private static boolean isGivenBackByProgram(Ledger ledger, Inbound inbound, String name) {
     Fleet fleet = ledger.fleet();
-    return fleet.hostDrains().havingOut(name).stream().noneMatch(drain -> drain.getRunner().isEmpty())
+    return fleet.hostDrains().havingOut(name).stream()
+            .noneMatch(drain -> drain.getRunner().isEmpty())
         && !ledger.controls().cordoned().contains(name)
         && fleet.findHost(name) instanceof Host host
         && (inbound.returning() != null || !fleet.scopes().closes(host));

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.DrainStatus.Stage;
 import waves.scheduler.api.HostStatus;
@@ -16,13 +17,27 @@ final class DrainedRacks {
 
   /** Those of the hall of the last such drain, or none. */
   static List<RackStatus> ofLast(List<DrainStatus> drains, List<HostStatus> hosts) {
-    return drains.reversed().stream()
-        .filter(drain -> drain.state() != DrainStatus.State.ENDED)
-        .map(DrainStatus::hall)
-        .filter(Objects::nonNull)
+    return halls(drains.reversed())
         .findFirst()
         .map(hall -> of(hall, drains, hosts))
         .orElse(List.of());
+  }
+
+  /** Those of every such hall but one, which an evacuation empties. */
+  static List<RackStatus> ofAllBut(
+      String evacuated, List<DrainStatus> drains, List<HostStatus> hosts) {
+    return halls(drains)
+        .filter(hall -> !hall.equals(evacuated))
+        .flatMap(hall -> of(hall, drains, hosts).stream())
+        .toList();
+  }
+
+  private static Stream<String> halls(List<DrainStatus> drains) {
+    return drains.stream()
+        .filter(drain -> drain.state() != DrainStatus.State.ENDED)
+        .map(DrainStatus::hall)
+        .filter(Objects::nonNull)
+        .distinct();
   }
 
   /** None if no such drain is open. */

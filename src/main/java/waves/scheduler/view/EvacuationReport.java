@@ -237,10 +237,8 @@ public final class EvacuationReport {
       }
     }
     List<VmStatus> all = List.copyOf(shown.values());
-    List<RackStatus> racks =
-        status.fromHall().isEmpty()
-            ? DrainedRacks.ofLast(status.drains(), night.hosts())
-            : RackStatus.ofHall(status.fromHall(), night.hosts());
+    List<RackStatus> drainedRacks =
+        DrainedRacks.ofAllBut(status.fromHall(), status.drains(), night.hosts());
     long endMs = requireNonNullElse(status.finishEpochMs(), status.epochMs());
     return new Report(
         showsDrains() ? headingOfDrains(rows) : heading(ownRows),
@@ -249,7 +247,13 @@ public final class EvacuationReport {
         StatusNotices.of(night),
         burnDown(),
         links(),
-        racks(racks, showsDrains() ? rows : ownRows),
+        Stream.concat(
+                racks(
+                    RackStatus.ofHall(status.fromHall(), night.hosts()),
+                    showsDrains() ? rows : ownRows)
+                    .stream(),
+                racks(drainedRacks, rows).stream())
+            .toList(),
         Wave.asRun(ownRows, since(endMs)),
         copies(StatusNotices.atWork(night)),
         log(),
@@ -509,6 +513,7 @@ public final class EvacuationReport {
           case OCCUPIED -> RackState.OCCUPIED;
         };
     return Rack.of(
+        hosts.getFirst().hall(),
         rack.rack(),
         state,
         hosts.stream().map(HostStatus::host).toList(),

@@ -157,7 +157,9 @@ final class HostRows {
     Evidence evidence = lastEvidence.getOrDefault(host.name(), Evidence.NONE);
     boolean isInHall = host.hall().equals(lastRule.hall());
     PowerOff.Verdict verdict =
-        isInHall || lastRule.drained().contains(host.name()) ? lastRule.forRack(host.name(), evidence.forRack(own)) : own;
+        isInHall || lastRule.drained().contains(host.name())
+            ? lastRule.forRack(host.name(), evidence.forRack(own))
+            : own;
     Finding disks = evidence.rackDisks();
     return new HostStatus(
         host.name(),

@@ -413,7 +413,8 @@ class HostDrainsTest {
   void aHostThatFilesAddToARackOfADrainedHallTakesNoGuestsWhileItWaitsForItsTurn() {
     drain(of().setHall("c").addToHalls("b").setAtOnce(2));
 
-    Site more = SITE.withHosts(Stream.concat(SITE.hosts().stream(), Stream.of(host("c3"))).toList());
+    Site more =
+        SITE.withHosts(Stream.concat(SITE.hosts().stream(), Stream.of(host("c3"))).toList());
     log.survey(more);
 
     assertThat(log.ledger.controls().emptied()).containsExactlyInAnyOrder("c1", "c2");

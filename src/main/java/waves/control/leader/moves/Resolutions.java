@@ -1,21 +1,20 @@
 package waves.control.leader.moves;
 
-import java.util.stream.Stream;
-import waves.control.proto.AgentState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.DoubleConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.agents.AgentRegistry;
 import waves.control.leader.leases.LeaderAttempt;
 import waves.control.leader.leases.Session;
 import waves.control.leader.log.SubmittedEntries;
 import waves.control.ledger.Ledger;
+import waves.control.proto.AgentState;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
 import waves.control.proto.GuestState;
 import waves.control.proto.Listing;
-import waves.site.Host;
 
 /** Checks the operator's word in a {@code resolve} against what the agents say. */
 public final class Resolutions {
@@ -74,7 +73,8 @@ public final class Resolutions {
     boolean listing =
         nowS - each.sinceS < RELISTING_S
             && (registry.isCallingRoll()
-                || hosts().anyMatch(host -> registry.isConnected(host) && !isThrough(host, each.relist)));
+                || hosts()
+                    .anyMatch(host -> registry.isConnected(host) && !isThrough(host, each.relist)));
     if (unheard || listing) {
       held.add(each);
     } else {
