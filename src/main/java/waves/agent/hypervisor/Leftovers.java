@@ -17,12 +17,12 @@ public interface Leftovers extends Capability {
    */
   boolean dropUnused(String vm, String runsElsewhereAs) throws IOException;
 
-  /** The VMs that a move from here keeps from being launched, whatever their definitions say. */
+  /** The VMs that a move from here keeps from being launched in a way that no operator is told to undo. */
   default Set<String> blockedGuests() throws IOException {
     return Set.of();
   }
 
-  /** Ends that for a move which no log will settle. It leaves the definition as it is. */
+  /** Ends that for a move which no log will settle. */
   default void unblock(String vm) throws IOException {}
 
   /**

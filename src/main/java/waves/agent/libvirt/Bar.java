@@ -55,11 +55,17 @@ record Bar(long attempt, boolean arriving) {
 
   /** It waits for a start that is under way, which it does not undo. */
   void raise(Libvirt libvirt, Domain domain) throws IOException {
-    libvirt.call(Procedure.ATTACH_DEVICE, on(domain).string(xml()).integer(STORED_DEFINITION));
+    attach(libvirt, domain, reason());
   }
 
-  void lift(Libvirt libvirt, Domain domain) throws IOException {
-    libvirt.call(Procedure.DETACH_DEVICE, on(domain).string(xml()).integer(STORED_DEFINITION));
+  /** {@code reason} begins with "this guest is". */
+  static void attach(Libvirt libvirt, Domain domain, String reason) throws IOException {
+    libvirt.call(Procedure.ATTACH_DEVICE, on(domain).string(xml(reason)).integer(STORED_DEFINITION));
+  }
+
+  /** libvirt finds the disk by its target alone. */
+  static void detach(Libvirt libvirt, Domain domain) throws IOException {
+    libvirt.call(Procedure.DETACH_DEVICE, on(domain).string(xml("")).integer(STORED_DEFINITION));
   }
 
   /** For a definition that must be barred from its first moment. */
@@ -68,7 +74,7 @@ record Bar(long attempt, boolean arriving) {
     if (devices == null) {
       throw new IOException("the guest's definition has no devices");
     }
-    devices.appendChild(domain.getOwnerDocument().importNode(Xml.parse(xml()), true));
+    devices.appendChild(domain.getOwnerDocument().importNode(Xml.parse(xml(reason())), true));
   }
 
   /** What whoever tries to start the guest is told. */
@@ -83,11 +89,11 @@ record Bar(long attempt, boolean arriving) {
         .formatted(attempt, TARGET);
   }
 
-  private String xml() {
+  private static String xml(String reason) {
     return """
     <disk type='file' device='disk'><driver name='qemu' type='raw'/>
     <source file='/proc/waves: %s'/><target dev='%s' bus='sd'/></disk>
     """
-        .formatted(reason(), TARGET);
+        .formatted(reason, TARGET);
   }
 }

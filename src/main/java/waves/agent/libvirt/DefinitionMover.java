@@ -136,7 +136,7 @@ record DefinitionMover(Libvirt libvirt) {
   }
 
   /** At the source, once the guest is stopped: no boot will start it here. */
-  void release(Domain domain, long attempt, Definition definition) throws IOException {
+  void release(Domain domain, long attempt, Definition definition, StatePlaces places) throws IOException {
     if (definition.xml().isEmpty()) {
       return;
     }
@@ -146,8 +146,12 @@ record DefinitionMover(Libvirt libvirt) {
     }
     if (label.owed().starts()) {
       label.owed().turn(libvirt, domain, false);
-      // libvirt syncs a definition, but not the removal of its link, which a power cut could undo.
-      relabel(domain, label);
+      // libvirt does not sync the removal of the link. On ext4 and XFS any other sync covers that.
+      if (places.maySyncDefinitions()) {
+        places.syncDefinitions();
+      } else {
+        relabel(domain, label);
+      }
     }
   }
 

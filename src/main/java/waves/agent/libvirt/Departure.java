@@ -31,6 +31,7 @@ abstract sealed class Departure implements ReadableByteChannel, SideChannels.Sen
   final String offered;
   final Path latchImage;
 
+  private final StatePlaces places;
   private final AtomicBoolean open = new AtomicBoolean(true);
   private ByteBuffer pending = ByteBuffer.allocate(0);
   private boolean ended;
@@ -47,6 +48,7 @@ abstract sealed class Departure implements ReadableByteChannel, SideChannels.Sen
     this.domain = domain;
     this.attempt = attempt;
     notes = attachment.notes;
+    places = attachment.statePlaces;
     offer = attachment.offers.of(domain.name());
     offered = offer.xml();
     latchImage = attachment.streamSocket();
@@ -145,7 +147,7 @@ abstract sealed class Departure implements ReadableByteChannel, SideChannels.Sen
     var definitions = new DefinitionMover(libvirt);
     Definition definition = definitions.read(domain);
     notes.change(domain.name(), attempt, note -> note.owing(definition.autostart()));
-    definitions.release(domain, attempt, definition);
+    definitions.release(domain, attempt, definition, places);
     handedOver = definition;
     return ByteBuffer.wrap(
         Bytes.concat(

@@ -1,6 +1,7 @@
 package waves.agent.libvirt;
 
 import java.io.IOException;
+import waves.agent.hypervisor.ChangeCheck;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.LateEdits;
@@ -8,10 +9,13 @@ import waves.agent.hypervisor.MovingGuest;
 import waves.site.Json;
 
 /** Passes on the last steps of a move, which concern the definition of a running or shut-off VM. */
-interface DomainMover extends Hypervisor, LateEdits {
+interface DomainMover extends Hypervisor, LateEdits, ChangeCheck {
   /** One VM's part in those steps. */
   interface Moving extends MovingGuest {
     void settle(long attempt, Ending ending) throws IOException;
+
+    /** A shut-off guest has been barred before its stop. */
+    default void keepFromBooting(long attempt) throws IOException {}
 
     void forwardEdit(long attempt, Courier courier) throws IOException;
 
@@ -23,6 +27,11 @@ interface DomainMover extends Hypervisor, LateEdits {
   @Override
   default void settle(String vm, long attempt, Ending ending) throws IOException {
     of(vm).settle(attempt, ending);
+  }
+
+  @Override
+  default void keepFromBooting(String vm, long attempt) throws IOException {
+    of(vm).keepFromBooting(attempt);
   }
 
   @Override

@@ -757,6 +757,17 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
     requireNoNewLocalFile(departure().handedOver().xml());
   }
 
+  @Override
+  public void keepFromBooting(long attempt) throws IOException {
+    if (notes.read(vm, attempt).orElse(null) instanceof DomainNote note
+        && !note.arriving()
+        && note.stage() == DomainNote.Stage.STOPPED
+        && client().find(vm).orElse(null) instanceof Domain domain
+        && (!domain.isActive() || custody().owns(domain, attempt))) {
+      new SwitchoverBar(client()).raise(domain);
+    }
+  }
+
   /** No job keeps the owner from giving the stored definition a file that this move has not got. */
   private void requireNoNewLocalFile(String stored) throws IOException {
     if (stored.isEmpty() || stored.equals(describedXml)) {
@@ -1086,6 +1097,10 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
         attachment.nvramFiles.recallDeparture(vm, attempt, attachment, client());
       }
       custody().settle(attempt, ending, keeper(attempt));
+      if (ending == Ending.LEFT || ending == Ending.STAYED) {
+        new SwitchoverBar(client()).lift(vm);
+      }
+      attachment.statePlaces.syncDefinitions(); // A power cut would bring the old ones back.
       attachment.nvramFiles.settleDeparture(vm, attempt, ending == Ending.LEFT, client());
     } finally {
       jobs.unlock();

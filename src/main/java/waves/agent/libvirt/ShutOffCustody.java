@@ -114,7 +114,7 @@ record ShutOffCustody(Libvirt libvirt, StatePlaces state, Domain domain) {
       state.syncDefinitions();
     }
     if (barInDefinition().isPresent()) {
-      bar.lift(libvirt, domain);
+      Bar.detach(libvirt, domain);
     }
     state.syncDefinitions();
     // Last, since a saved guest with no fence can be started, though its bar says that it cannot.

@@ -262,11 +262,12 @@ final class ShutOffGuest implements DomainMover.Moving {
     }
   }
 
-  /** For an attempt that the log has forgotten. The bar stays, for the operator to lift. */
+  /** For an attempt that the log has forgotten. A shut-off guest's bar stays, for the operator. */
   void unblock() throws IOException {
     diskMoves.holds.release(vm);
     try (Libvirt libvirt = attachment.connect()) {
       attachment.launchBlocks.lift(libvirt, vm);
+      new SwitchoverBar(libvirt).lift(vm);
     }
   }
 

@@ -1,5 +1,6 @@
 package waves.agent.libvirt;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.channels.WritableByteChannel;
 import java.util.ArrayList;
@@ -191,7 +192,7 @@ final class ShutOffMover extends MovingHost
 
   @Override
   public Set<String> blockedGuests() throws IOException {
-    return attachment.launchBlocks.vms();
+    return Sets.union(attachment.launchBlocks.vms(), new SwitchoverBar(attachment.daemon).vms());
   }
 
   @Override

@@ -2,6 +2,7 @@ package waves.agent.libvirt;
 
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -132,8 +133,17 @@ record StatePlaces(Path root) {
 
   /** libvirt syncs a definition's content, but not its name, nor its link for autostart. */
   void syncDefinitions() throws IOException {
+    BootFiles.syncFolder(definitions()); // First, since a label says what autostart is owed.
     BootFiles.syncFolder(definitions().resolve("autostart"));
-    BootFiles.syncFolder(definitions());
+  }
+
+  /** {@link Files#isReadable} overlooks the capability by which the agent reads root's folders. */
+  boolean maySyncDefinitions() {
+    try (var _ = FileChannel.open(definitions().resolve("autostart"))) {
+      return true;
+    } catch (IOException hidden) {
+      return false;
+    }
   }
 
   Path definition(String vm) {

@@ -47,6 +47,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.regex.Pattern;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -58,6 +60,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
 import waves.agent.DeadAgent;
 import waves.agent.disk.Nvram;
+import waves.agent.hypervisor.ChangeCheck;
 import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.ForeignCopyException;
@@ -876,6 +879,48 @@ final class LibvirtDriverIT extends HypervisorContract implements IdleGuestsCont
     source.settle(VM, 1, Ending.STAYED);
     autostarts(source).reviewAutostart(VM, true);
     assertThat(states(source)).as("the guests after the power cut").isNotEmpty();
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void anOwnerWhoDestroysAGuestThatIsReadyCannotBootItUntilItsMoveIsSettled() throws IOException {
+    copyWhole(source, destination);
+    source.capability(ChangeCheck.class).orElseThrow().keepFromBooting(VM, 1);
+    source = reboot(SOURCE);
+    assertThatIOException()
+        .isThrownBy(() -> administer(SOURCE, Libvirt::start))
+        .withMessageContaining("switching over");
+    destination.destroy(VM, 1);
+    source.settle(VM, 1, Ending.STAYED);
+    administer(SOURCE, Libvirt::start);
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void aSourceThatIsKeptFromBootingTurnsBackAsItWas() throws IOException {
+    String stored = xml(SOURCE, Libvirt.XML_INACTIVE);
+    ChangeCheck check = source.capability(ChangeCheck.class).orElseThrow();
+    copyWhole(source, destination);
+    check.keepFromBooting(VM, 1);
+    turnBack();
+    check.keepFromBooting(VM, 1);
+    assertThat(xml(SOURCE, Libvirt.XML_INACTIVE)).isEqualTo(stored);
+    assertThat(definition(SOURCE)).isEqualTo("autostart");
+  }
+
+  /** On btrfs no other file's sync would make the removal of the link outlast a power cut. */
+  @Test
+  void aSourceSyncsItsAutostartFolderBeforeItsDestinationCanConfirm() throws IOException {
+    Path syncs = root.resolve("syncs.jfr");
+    try (var recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      copyWhole(source, destination);
+      recording.dump(syncs);
+    }
+    assertThat(RecordingFile.readAllEvents(syncs))
+        .map(event -> event.getString("path"))
+        .contains(hosts.daemon(SOURCE).home.resolve("etc/libvirt/qemu/autostart").toString());
   }
 
   @Test
