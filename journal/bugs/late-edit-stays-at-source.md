@@ -16,8 +16,8 @@ before `READY` aborts the move, and a later one is sent after the landing, with 
 destination takes it only from that move's source, checks it like any definition, and refuses it if its own was edited too.
 With real agents, a `virsh desc --config` during the destination's Finish arrived, and the source kept nothing.
 
-**Left.** An edit that is not taken within 5 s, as when the destination's agent has restarted, is kept at the source and logged.
-Waiting longer would keep the source's rack from being safe. To turn autostart off in the pause still changes nothing.
+**Left.** An edit that is not taken within 5 s, as when the destination's agent has restarted, is kept at the source. It was only logged, and `waves disks` now lists a copy of it too.
+Waiting longer would keep the source's rack from being safe. Keeping the edit with the schedulers was not tried: a destination can fit an edit to its own disks only while the agent that received the guest lives. To turn autostart off in the pause still changes nothing.
 
 **Test.** `LibvirtDriverIT.anEditAfterTheStopTravels`, `aLateEditThatTheDestinationMustRefuseStaysAtTheSource` and `LateEditRelayTest`.
 `autostartThatIsTurnedOffInThePauseStaysOff` is expected to fail. Autostart must be off by then, or a reboot would start a second copy, and

@@ -14,3 +14,6 @@ That [ran a guest twice](blind-host-counts-as-empty.md) and [started one in a sa
 removed. 4c99291 started this guest at its source, and could still run a guest twice. A sound start needs a lock that a start by hand takes too.
 
 **Test.** `LibvirtDriverIT.anAutostartGuestRunsAgainAfterBothHostsLosePowerInItsSwitchover`, expected to fail.
+
+**Considered again, and not built.** A bar on both ends would be such a lock for those two hosts. But an owner who sees the guest down may boot it on a third host, or switch its rack off, and the bar says nothing of either.
+Those are the two faults for which the start was removed.

@@ -75,6 +75,14 @@ final class DiskSender implements Outflow {
    */
   private static final long CHECKED_AHEAD_BYTES = 8L << 30;
 
+  /**
+   * How long a shut-off guest's switchover goes on comparing a device, and in what steps. Nobody
+   * can start the guest meanwhile, so a large device has only its start compared again.
+   */
+  private static final Duration LAST_COMPARISON = Duration.ofMillis(500);
+
+  private static final long LAST_BATCH_BYTES = 16 << 20;
+
   private static final ByteBuffer ZEROS = ByteBuffer.allocate(Nbd.PIECE_BYTES);
 
   /**
@@ -116,6 +124,7 @@ final class DiskSender implements Outflow {
   private volatile boolean hurried;
   private volatile boolean carrying;
   private volatile boolean mayStall;
+  private volatile boolean mayMissLaterWrites;
 
   /** The queues that an attempt looks at. It has none unless the guest has a network disk. */
   private List<Map<String, ?>> queues = List.of();
@@ -154,8 +163,12 @@ final class DiskSender implements Outflow {
       queues = DiskQueues.find(disks.qemu.qmp);
     }
     await(() -> state != null);
-    try (Closeable _ = () -> release(disks)) {
-      new Passes(disks, requireNonNull(state)).run();
+    try (Closeable _ = () -> release(disks);
+        var unproved =
+            new UnprovedDisks(moves ? disks.manifest.parts() : List.of(), disks.folders)) {
+      mayMissLaterWrites = unproved.anyHasTimes();
+      disks.manifest.flushStillFiles();
+      new Passes(disks, requireNonNull(state), unproved).run();
     } catch (IOException e) {
       // The stream has ended well if only the clearing up has failed, as when QEMU has quit.
       if (!meter.isFinished()) {
@@ -211,6 +224,7 @@ final class DiskSender implements Outflow {
     private final Manifest all;
     private final Folders folders;
     private final IdleDisks idle;
+    private final UnprovedDisks unproved;
     private final @Nullable Exports exports;
     private final WriteTracker bitmaps;
     private final TrackedImages images;
@@ -234,7 +248,8 @@ final class DiskSender implements Outflow {
     /** Zeros that have been read, and that the next piece may go on with. */
     private @Nullable Extent zeros;
 
-    Passes(Opened disks, CopyState held) throws IOException {
+    Passes(Opened disks, CopyState held, UnprovedDisks unproved) throws IOException {
+      this.unproved = unproved;
       all = disks.manifest;
       folders = disks.folders;
       idle = disks.idle;
@@ -274,6 +289,8 @@ final class DiskSender implements Outflow {
       if (moves && fingerprint != 0 && !flushed.isSeeded()) {
         // The destination's QEMU has read the headers by now, and never reads a key's again.
         throw new IOException("the copies of its files must be checked before it can move");
+      } else if (!unproved.isEmpty()) {
+        flushed = new Checkpoint(transfer, 0, Checkpoint.ALL, 0, unproved.dataBytes(), fingerprint);
       }
       announced = flushed;
       round = flushed.round();
@@ -371,7 +388,9 @@ final class DiskSender implements Outflow {
         long end = base + part.spanBytes();
         isAtClone = clones.contains(i);
         int export = isLastRound ? all.parts().size() + i : i;
-        if (position < end
+        if (!unproved.isEmpty()) { // The guest is shut off, and its other disks are seeded.
+          compareIfUnproved(part, base, end);
+        } else if (position < end
             && hurried
             && !isLastRound
             && round != Checkpoint.ALL
@@ -437,14 +456,36 @@ final class DiskSender implements Outflow {
     }
 
     private Original openIdle(GuestDisk disk) throws IOException {
-      return idle.open(disk, requireNonNullElse(mapOf(disk), DataMap.whole(disk.getSizeBytes())));
+      return idle.open(
+          disk, () -> requireNonNullElse(mapOf(disk), DataMap.whole(disk.getSizeBytes())));
     }
 
     /** Sends and closes a disk that no QEMU writes, which is in the first pass alone. */
     private void sendOnce(Original original, long base, long end) throws IOException {
       try (original) {
-        while (position < end) {
-          send(original, base, original.status(position - base, end - base));
+        sendRest(original, base, end);
+      }
+    }
+
+    private void sendRest(Original original, long base, long end) throws IOException {
+      while (position < end) {
+        send(original, base, original.status(position - base, end - base));
+      }
+    }
+
+    private void compareIfUnproved(Manifest.Part part, long base, long end) throws IOException {
+      GuestDisk disk = part.disk();
+      if (round == Checkpoint.ALL && unproved.has(part)) {
+        sendRest(unproved.open(disk, () -> openIdle(disk)), base, end);
+      } else if (isLastRound && unproved.inDoubt(disk).orElse(null) instanceof Original original) {
+        Stopwatch spent = Stopwatch.createStarted();
+        for (long at = 0;
+            at < end - base && spent.elapsed().compareTo(LAST_COMPARISON) < 0;
+            at += LAST_BATCH_BYTES) {
+          var batch = new Extent(at, Math.min(LAST_BATCH_BYTES, end - base - at));
+          if (!differing(original, base, List.of(batch)).isEmpty()) {
+            throw UnprovedDisks.written(disk);
+          }
         }
       }
     }
@@ -635,8 +676,9 @@ final class DiskSender implements Outflow {
   /** Whether somebody may have written one of its {@link IdleDisks} since it read them. */
   boolean areIdleDisksWritten(IdleDisks idle) {
     try {
-      return manifest instanceof Manifest all
-          && !all.idleStamps().equals(idle.stampsOf(all.idleImages(), true));
+      return mayMissLaterWrites
+          || (manifest instanceof Manifest all
+              && !all.idleStamps().equals(idle.stampsOf(all.idleImages(), true)));
     } catch (IOException unknown) {
       return true;
     }

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import waves.agent.disk.ServedImages.User;
 import waves.agent.kinds.Copying;
 import waves.agent.kinds.ProvedKinds;
@@ -16,7 +17,8 @@ import waves.control.proto.GuestDisk;
 /**
  * The disks of shut-off guests that are in Ceph or on block devices. No QEMU tracks their writes,
  * so their copies hold only while their {@linkplain ServedImages#writeStamp stamps} stay the same.
- * A move compares those once more after its guest has been barred from starting.
+ * A move compares those once more after its guest has been barred from starting, and compares the
+ * content of the {@link UnprovedDisks}.
  */
 final class IdleDisks {
   /** A stamp takes programs to read, and an idle seed is asked about several times a second. */
@@ -108,16 +110,24 @@ final class IdleDisks {
     return found;
   }
 
-  /** Opens a disk for its one pass. */
-  Original open(GuestDisk disk, DataMap map) throws IOException {
+  /**
+   * Opens a disk for its one pass. Its map is fetched only when the pass begins, so that it misses
+   * no write from before then.
+   */
+  Original open(GuestDisk disk, Workers.Call<DataMap> fetchMap) throws IOException {
     ServedBlocks blocks = storeOf(disk.getPath()).read(disk.getPath());
     if (blocks.sizeBytes() != disk.getSizeBytes()) {
       blocks.close();
       throw new IOException("its disk %s was resized during its copy".formatted(disk.getName()));
     }
     return new Original() {
+      private @Nullable DataMap map;
+
       @Override
-      public Nbd.Status status(long from, long to) {
+      public Nbd.Status status(long from, long to) throws IOException {
+        if (map == null) {
+          map = fetchMap.run();
+        }
         return map.status(from, to);
       }
 

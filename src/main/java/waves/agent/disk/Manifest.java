@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -257,6 +258,20 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps, Map<String, Str
     return stamps;
   }
 
+  /**
+   * It comes between the stamps and the reading. A write to a mapped page that is already dirty
+   * moves no time, and a flush leaves no such page.
+   */
+  void flushStillFiles() throws IOException {
+    for (String path : parts.stream().flatMap(Part::stillFiles).toList()) {
+      try (var file = FileChannel.open(RealPath.parse(path))) {
+        file.force(false);
+      } catch (IOException cannotBeSynced) {
+        // A read-only file system may refuse that. Any other trouble will fail the reading.
+      }
+    }
+  }
+
   /** Throws if a file has been replaced, or has been written where no QEMU tracks that. */
   void requireUnchanged(IdleDisks idle, boolean fresh) throws IOException {
     for (String image :
@@ -338,10 +353,12 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps, Map<String, Str
                 readOnlyFiles().stream().map(file -> stampOf(file.path()))));
   }
 
-  /** A reboot may give a device another number. */
+  /** A new mount may give a device another number. */
   private String stampOf(String path) {
     FileStamp stamp = Objects.requireNonNull(stamps.get(path));
-    return stamp.inode()
+    return stamp.boot()
+        + " "
+        + stamp.inode()
         + " "
         + stamp.lengthBytes()
         + " "

@@ -7,7 +7,6 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,11 +40,6 @@ final class PoolWatch {
    * A listing waits this long for a disk's first survey. Until that has ended, it counts as full.
    */
   private static final Duration PATIENCE = Duration.ofMillis(300);
-
-  /**
-   * A client notes a write in the header only if the last note is a minute old by its own clock.
-   */
-  private static final Duration UNNOTED_WRITES = Duration.ofMinutes(2);
 
   private static final String UUID = "\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
 
@@ -176,9 +170,6 @@ final class PoolWatch {
     Optional<RbdPool.Info> found = pool.info(image);
     if (found.filter(header -> header.snapshots() > 0).isPresent()) {
       return "its RBD snapshots would be left behind; it can move after `rbd snap purge`";
-    } else if (use.user == User.NOBODY && found.filter(PoolWatch::mayMissWrites).isPresent()) {
-      return "it has no object map, so a write could go unnoticed until 2 minutes after its last"
-          + " one. It can move after that";
     }
     int own = readers.count(image);
     List<String> clients = pool.watchers(image);
@@ -187,10 +178,6 @@ final class PoolWatch {
             + String.join(" and ", clients)
             + "; it can move once the others have closed it"
         : "";
-  }
-
-  private static boolean mayMissWrites(RbdPool.Info header) {
-    return !header.hasObjectMap() && header.modified().plus(UNNOTED_WRITES).isAfter(Instant.now());
   }
 
   void changed(String... images) {

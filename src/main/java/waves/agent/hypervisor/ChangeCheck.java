@@ -18,8 +18,8 @@ public interface ChangeCheck extends Capability {
 
   /**
    * At a source that may be {@code READY}: keeps the guest's owner from booting it here until the
-   * attempt is settled. It does nothing once the guest has been given back, or on a host that has no
-   * way to boot a guest.
+   * attempt is settled. It does nothing once the guest has been given back, or on a host that has
+   * no way to boot a guest.
    */
   default void keepFromBooting(String vm, long attempt) throws IOException {}
 }

@@ -17,7 +17,10 @@ public interface Leftovers extends Capability {
    */
   boolean dropUnused(String vm, String runsElsewhereAs) throws IOException;
 
-  /** The VMs that a move from here keeps from being launched in a way that no operator is told to undo. */
+  /**
+   * The VMs that a move from here keeps from being launched in a way that no operator is told to
+   * undo.
+   */
   default Set<String> blockedGuests() throws IOException {
     return Set.of();
   }

@@ -60,7 +60,8 @@ record Bar(long attempt, boolean arriving) {
 
   /** {@code reason} begins with "this guest is". */
   static void attach(Libvirt libvirt, Domain domain, String reason) throws IOException {
-    libvirt.call(Procedure.ATTACH_DEVICE, on(domain).string(xml(reason)).integer(STORED_DEFINITION));
+    libvirt.call(
+        Procedure.ATTACH_DEVICE, on(domain).string(xml(reason)).integer(STORED_DEFINITION));
   }
 
   /** libvirt finds the disk by its target alone. */

@@ -136,7 +136,8 @@ record DefinitionMover(Libvirt libvirt) {
   }
 
   /** At the source, once the guest is stopped: no boot will start it here. */
-  void release(Domain domain, long attempt, Definition definition, StatePlaces places) throws IOException {
+  void release(Domain domain, long attempt, Definition definition, StatePlaces places)
+      throws IOException {
     if (definition.xml().isEmpty()) {
       return;
     }

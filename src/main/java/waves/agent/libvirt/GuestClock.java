@@ -22,7 +22,9 @@ final class GuestClock {
   /** A slower answer cannot tell how far the clock is behind. */
   private static final Duration PROMPT = Duration.ofMillis(100);
 
-  /** The guest's clock, as its guest agent gives it. Both throw {@link Refused} if that is silent. */
+  /**
+   * The guest's clock, as its guest agent gives it. Both throw {@link Refused} if that is silent.
+   */
   interface Clock {
     Instant read() throws IOException;
 
@@ -59,7 +61,9 @@ final class GuestClock {
     }
   }
 
-  /** A guest agent may be slow or silent just after the resume, so it is asked again for a while. */
+  /**
+   * A guest agent may be slow or silent just after the resume, so it is asked again for a while.
+   */
   static void catchUp(String vm, Clock clock, Duration move) throws IOException {
     Stopwatch spent = Stopwatch.createStarted();
     for (boolean isLast = false; !isLast; Polling.sleep(AGAIN)) {

@@ -23,7 +23,8 @@ import waves.control.proto.SetAside;
 /**
  * The definitions that this host has undefined after a gap in its agent's watch, each kept as a
  * file for {@code virsh define}. Somebody may have started and stopped the guest from one in that
- * gap, as in a cold move, after which no other host has a definition.
+ * gap, as in a cold move, after which no other host has a definition. So is a definition whose last
+ * edit could not follow its guest.
  *
  * @param lasting a folder that outlasts a reboot
  * @param runtime takes them where the agent may not write that one, since a definition that stayed
@@ -45,8 +46,7 @@ record KeptDefinitions(Path lasting, Path runtime) {
       file = write(runtime, vm, attempt, xml);
     }
     LOG.warn(
-        "kept the definition of an unfinished move, which somebody may have used while the agent"
-            + " was away vm={} file={}",
+        "kept a definition that somebody has edited or may have used during its move vm={} file={}",
         vm,
         file);
   }

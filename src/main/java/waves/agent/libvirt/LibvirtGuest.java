@@ -973,7 +973,13 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
             .map(DomainNote::domain)
             .filter(sent -> sent.uuid().equals(domain.uuid()))
             .isPresent()) {
-      new DefinitionMover(client()).forwardEdit(domain, attempt, courier);
+      var definitions = new DefinitionMover(client());
+      try {
+        definitions.forwardEdit(domain, attempt, courier);
+      } catch (IOException undelivered) { // `waves disks` then names it, and a log would not.
+        attachment.keptDefinitions.keep(vm, attempt, definitions.read(domain).xml());
+        throw undelivered;
+      }
     }
   }
 

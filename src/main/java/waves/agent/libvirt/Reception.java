@@ -216,6 +216,7 @@ final class Reception {
     trial
         .appendChild(trial.getOwnerDocument().createElement("memory"))
         .setTextContent(TRIAL_MEMORY_KIB);
+    Platform.keepAcpi(live, trial);
     try {
       var _ = start(trial, socket, 0);
     } catch (Refused too) {

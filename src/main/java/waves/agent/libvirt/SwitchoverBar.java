@@ -5,9 +5,9 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Keeps an owner from destroying a guest that is stopped for its switchover, and booting it again at
- * its source, while the log may give it to its destination. It is the disk of a {@link Bar}, with
- * other words, in the stored definition. It does nothing to the stopped QEMU.
+ * Keeps an owner from destroying a guest that is stopped for its switchover, and booting it again
+ * at its source, while the log may give it to its destination. It is the disk of a {@link Bar},
+ * with other words, in the stored definition. It does nothing to the stopped QEMU.
  *
  * <p>A {@linkplain LaunchBlocks block} would outlast a new definition too, but a daemon that
  * restarted would then kill that QEMU, which may be the guest's only copy.
@@ -21,7 +21,8 @@ record SwitchoverBar(Libvirt libvirt) {
         && storedXml(domain) instanceof String xml
         && !xml.contains(WORDS)
         && !Offer.isNeededFor(Xml.parse(xml))) {
-      Bar.attach(libvirt, domain, WORDS + ", and can be started once that has ended. See `waves why`");
+      Bar.attach(
+          libvirt, domain, WORDS + ", and can be started once that has ended. See `waves why`");
     }
   }
 
@@ -32,7 +33,9 @@ record SwitchoverBar(Libvirt libvirt) {
     }
   }
 
-  /** Only a definition that has been sent is read, since libvirt holds back one that is arriving. */
+  /**
+   * Only a definition that has been sent is read, since libvirt holds back one that is arriving.
+   */
   Set<String> vms() throws IOException {
     Set<String> vms = new TreeSet<>();
     for (Domain domain : libvirt.stored()) {

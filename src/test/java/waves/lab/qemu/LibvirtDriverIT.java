@@ -1917,6 +1917,7 @@ final class LibvirtDriverIT extends HypervisorContract implements IdleGuestsCont
     land();
     assertThat(xml(DESTINATION, Libvirt.XML_INACTIVE)).doesNotContain("after the stop");
     assertThat(xml(SOURCE, Libvirt.XML_INACTIVE)).contains("after the stop");
+    assertThat(Path.of(setAside(source).getFirst().getPath())).content().contains("after the stop");
   }
 
   private void forwardEdit() throws IOException {
