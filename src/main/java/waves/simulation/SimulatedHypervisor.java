@@ -18,6 +18,7 @@ import waves.control.host.HypervisorAnswer;
 import waves.control.proto.Attempt;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
+import waves.control.proto.OpenFile;
 import waves.control.proto.Transfer;
 import waves.site.Addresses;
 import waves.site.Host;
@@ -31,10 +32,23 @@ final class SimulatedHypervisor {
    * A guest's state: how often it has been resumed, what stands for its memory's checksum, and
    * whether its owner has paused it or shut it off. A move's stop and resume leave that as it is.
    */
-  record State(long run, long checksum, boolean paused, Power power) {
+  record State(long run, long checksum, boolean paused, Power power, Data data) {
+    static final State BLANK = new State(0, 0, false, Power.ON, Data.NONE);
+
     boolean isShutOff() {
       return power != Power.ON;
     }
+  }
+
+  /**
+   * What a guest's definition and its disk hold. A move carries it along.
+   *
+   * @param uuid empty if the hypervisor lists none
+   * @param disk as the guest's listing has it, or null to list none
+   * @param version the number of the start that last wrote it. A later start has a higher number
+   */
+  record Data(String uuid, @Nullable OpenFile disk, long version) {
+    static final Data NONE = new Data("", null, 0);
   }
 
   private static final class Copy {
@@ -42,7 +56,7 @@ final class SimulatedHypervisor {
     final double vcpus;
     final long mac;
     GuestState condition = GuestState.INCOMING;
-    State state = new State(0, 0, false, Power.ON);
+    State state = State.BLANK;
     boolean ranHere;
     boolean refusedToResume;
 
@@ -90,15 +104,37 @@ final class SimulatedHypervisor {
   }
 
   void boot(Vm vm) {
+    boot(vm, Data.NONE);
+  }
+
+  /** Starts the guest on this data, or only defines it if the VM is shut off. */
+  void boot(Vm vm, Data data) {
     halls.images.booted(vm.name(), host.name());
     var copy = new Copy(vm.name(), vm.memoryBytes(), vm.vcpus());
     copies.put(vm.name(), copy);
-    copy.state = new State(0, 0, !vm.isShutOff() && scene.has(PAUSED, vm.name()), vm.power());
+    copy.state =
+        new State(
+            0,
+            0,
+            !vm.isShutOff() && scene.has(PAUSED, vm.name()),
+            vm.power(),
+            vm.isShutOff() ? data : written(data));
     run(vm.name(), copy);
     if (vm.isShutOff()) {
       scene.record(new Event.ShutOff(scene.nowS(), vm.name(), host.name()));
     }
     onUnasked.run();
+  }
+
+  private Data written(Data data) {
+    return new Data(data.uuid(), data.disk(), ++halls.starts);
+  }
+
+  /** What its copy of the guest holds, or null if it has no whole copy. */
+  @Nullable Data data(String vm) {
+    return copies.get(vm) instanceof Copy copy && copy.condition != GuestState.INCOMING
+        ? copy.state.data()
+        : null;
   }
 
   /** Its guests, for its agent's listing. */
@@ -126,6 +162,7 @@ final class SimulatedHypervisor {
                           isPaused(entry.getKey()) ? GuestState.PAUSED : entry.getValue().condition)
                       .setPausedByOwner(isPaused(entry.getKey()))
                       .mergeFrom(asShutOff(entry.getKey()))
+                      .mergeFrom(asListed(entry.getValue().state.data()))
                       .setMemoryBytes(entry.getValue().memoryBytes)
                       .setVcpus(entry.getValue().vcpus)
                       .addAddresses(entry.getValue().mac)
@@ -137,6 +174,14 @@ final class SimulatedHypervisor {
               .toList();
     }
     return listing;
+  }
+
+  private static Guest asListed(Data data) {
+    Guest.Builder guest = Guest.newBuilder().setUuid(data.uuid());
+    if (data.disk() instanceof OpenFile disk) {
+      guest.getStorageBuilder().addFiles(disk);
+    }
+    return guest.build();
   }
 
   /** What a listing says of a guest that is shut off here, and of no other. */
@@ -173,7 +218,8 @@ final class SimulatedHypervisor {
         || copy.state.isShutOff() == (power != Power.ON)) {
       return false;
     }
-    copy.state = new State(copy.state.run(), copy.state.checksum(), false, power);
+    Data data = power == Power.ON ? written(copy.state.data()) : copy.state.data();
+    copy.state = new State(copy.state.run(), copy.state.checksum(), false, power, data);
     changed(
         power == Power.ON
             ? new Event.Resumed(scene.nowS(), vm, host.name())
@@ -206,7 +252,8 @@ final class SimulatedHypervisor {
       return false;
     }
     Copy copy = requireNonNull(copies.get(vm));
-    copy.state = new State(copy.state.run(), copy.state.checksum(), false, Power.ON);
+    copy.state =
+        new State(copy.state.run(), copy.state.checksum(), false, Power.ON, copy.state.data());
     changed(new Event.Resumed(scene.nowS(), vm, host.name()));
     return true;
   }
@@ -255,7 +302,11 @@ final class SimulatedHypervisor {
     copy.condition = GuestState.PAUSED;
     copy.state =
         new State(
-            copy.state.run(), scene.random.nextLong(), copy.state.paused(), copy.state.power());
+            copy.state.run(),
+            scene.random.nextLong(),
+            copy.state.paused(),
+            copy.state.power(),
+            copy.state.data());
     changed(
         new Event.Stopped(scene.nowS(), vm, host.name(), copy.state.run(), copy.state.checksum()));
     halls.schedule.pause(vm);
@@ -283,7 +334,11 @@ final class SimulatedHypervisor {
     if (copy != null && copy.condition == GuestState.PAUSED) {
       copy.state =
           new State(
-              copy.state.run() + 1, copy.state.checksum(), copy.state.paused(), copy.state.power());
+              copy.state.run() + 1,
+              copy.state.checksum(),
+              copy.state.paused(),
+              copy.state.power(),
+              copy.state.data());
       halls.schedule.end(vm, !copy.ranHere);
       if (copy.disks != null) {
         halls.images.runs(copy.disks, host.name());
@@ -305,7 +360,8 @@ final class SimulatedHypervisor {
     var copy = new Copy(vm, memoryBytes, attempt.getVcpus());
     copy.attempt = attempt.getId();
     copy.disks = attempt.hasDisks() ? attempt.getDisks() : null;
-    copy.state = new State(0, 0, false, attempt.getShutOff() ? Power.SHUT_OFF : Power.ON);
+    copy.state =
+        new State(0, 0, false, attempt.getShutOff() ? Power.SHUT_OFF : Power.ON, Data.NONE);
     if (copies.putIfAbsent(vm, copy) != null) {
       return false;
     }

@@ -85,6 +85,28 @@ final class Drill {
     return drill;
   }
 
+  /** Its agents start over when the log goes back, as real ones do. */
+  static Drill restorable(World world) {
+    Drill[] made = new Drill[1];
+    made[0] =
+        new Drill(
+            world,
+            Spoilt.agents(host ->
+                (method, _, passOn) -> {
+                  if (method.equals("logWentBack")) {
+                    made[0]
+                        .simulation
+                        .halls
+                        .host(host)
+                        .node
+                        .after(0, () -> made[0].fault(Fault.Action.KILL, host, 0.2));
+                  }
+                  return passOn.get();
+                }));
+    made[0].simulation.log.disks = Map.of("all", 1L);
+    return made[0];
+  }
+
   /** Guests of 4 GiB that write 20 MB/s. */
   static World hall(int vms) {
     return hall(vms, UnaryOperator.identity());
@@ -242,6 +264,12 @@ final class Drill {
 
   Drill fault(Fault.Action action, String host, double forS) {
     simulation.injector.inject(Fault.of(0, action, new Fault.Target(Fault.Kind.AGENT, host), forS));
+    return this;
+  }
+
+  /** Restores every scheduler from a backup of the log's first entries. */
+  Drill restore(int entries) {
+    fault(Fault.Action.KILL, Fault.Kind.ALL_SCHEDULERS, 1).simulation.log.restore(entries);
     return this;
   }
 

@@ -41,30 +41,8 @@ class RestoreTest {
   private int backup;
   private String destination = "";
 
-  /** Its agents start over when the log goes back, as real ones do. */
   private static Drill restorable(int vms) {
-    return restorable(Drill.hall(vms));
-  }
-
-  private static Drill restorable(World world) {
-    Drill[] made = new Drill[1];
-    made[0] =
-        new Drill(
-            world,
-            Spoilt.agents(host ->
-                (method, _, passOn) -> {
-                  if (method.equals("logWentBack")) {
-                    made[0]
-                        .simulation
-                        .halls
-                        .host(host)
-                        .node
-                        .after(0, () -> made[0].fault(Fault.Action.KILL, host, 0.2));
-                  }
-                  return passOn.get();
-                }));
-    made[0].simulation.log.disks = Map.of("all", 1L);
-    return made[0];
+    return Drill.restorable(Drill.hall(vms));
   }
 
   private SimulatedHypervisor hypervisor(String host) {
@@ -95,11 +73,7 @@ class RestoreTest {
   }
 
   private void restore() {
-    restore(drill, backup);
-  }
-
-  private static void restore(Drill drill, int entries) {
-    drill.fault(Fault.Action.KILL, Fault.Kind.ALL_SCHEDULERS, 1).simulation.log.restore(entries);
+    drill.restore(backup);
   }
 
   private void assertItLandedOnce() {
@@ -112,7 +86,7 @@ class RestoreTest {
 
   @Test
   void onlyTheOperatorGivesUpDisksOnWhichTheLostLogMayHaveRunTheGuest() {
-    drill = restorable(Drill.hall(1, vm -> vm.withDisks(new VmDisks("", 1L << 30, 0.0))));
+    drill = Drill.restorable(Drill.hall(1, vm -> vm.withDisks(new VmDisks("", 1L << 30, 0.0))));
     switchOverWhileSourceIs(Fault.Action.KILL);
     restore();
     drill.simulation.halls.host(SOURCE).shutDown(VM);
@@ -128,7 +102,7 @@ class RestoreTest {
   void filesCannotDropAHostOfAShutOffVmInDoubtWhoseBarsWouldThenStay() {
     World world =
         Drill.hall(1, vm -> vm.withDisks(new VmDisks("", 1L << 30, 0.0)).withPower(Power.SHUT_OFF));
-    drill = restorable(world);
+    drill = Drill.restorable(world);
     List<Runnable> cures = new ArrayList<>();
     drill
         .evacuate()
@@ -164,7 +138,7 @@ class RestoreTest {
   @Test
   void norOfAGuestInDoubtWhoseDiskCopiesWouldThenBlockItForGood() {
     World world = Drill.hall(1, vm -> vm.withDisks(new VmDisks("", 1L << 30, 0.0)));
-    drill = restorable(world);
+    drill = Drill.restorable(world);
     backUpInMidCopy();
     Runnable sourceOn = drill.simulation.injector.cutPower(SOURCE);
     drill.simulation.injector.cutPower(destination);
@@ -255,7 +229,7 @@ class RestoreTest {
     switchOverWhileSourceIs(Fault.Action.KILL);
     drill.fault(Fault.Action.KILL, destination, 20);
     long lastEpochMs = requireNonNull(drill.ledger().events().after(0, 99)).getLast().getEpochMs();
-    restore(drill, restored ? backup : drill.simulation.log.size());
+    drill.restore(restored ? backup : drill.simulation.log.size());
     drill.simulation.log.disks =
         Map.of("all", (restored ? lastEpochMs : 1) << Eras.GENERATION_RANDOM_BITS);
     drill.pass(60);
@@ -345,7 +319,7 @@ class RestoreTest {
   @Test
   void soItDoesThoughAnotherOfItsMovesHasItsJoinLogged() {
     drill =
-        restorable(
+        Drill.restorable(
             Drill.hall(2, vm -> vm.name().equals(VM) ? vm : vm.on(SOURCE).withMemory(61L << 30)));
     switchOverWhileSourceIs(Fault.Action.KILL);
     Map<String, Long> disks = drill.simulation.log.disks;
@@ -501,7 +475,7 @@ class RestoreTest {
     night.evacuate().until(() -> night.ledger().attempts().lastId() == 3);
     int first = night.simulation.log.size();
     night.pass(random.nextDouble(8));
-    restore(night, random.nextInt(first, night.simulation.log.size() + 1));
+    night.restore(random.nextInt(first, night.simulation.log.size() + 1));
     night.pass(120);
     for (String vm : List.of("vm0", "vm1", "vm2")) {
       String host = night.ledger().fleet().get(vm).host().name();

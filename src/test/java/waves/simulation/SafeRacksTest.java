@@ -37,7 +37,6 @@ import waves.scheduler.view.StatusReader;
 import waves.scheduler.view.StatusSnapshot;
 import waves.site.Evacuation;
 import waves.site.Host;
-import waves.site.Power;
 import waves.site.Site;
 import waves.site.Vm;
 import waves.world.Fault;
@@ -241,7 +240,7 @@ class SafeRacksTest {
     SimulatedHypervisor host = drill.simulation.halls.host("a2").hypervisor;
     host.receive(Attempt.newBuilder().setVm(vm).setVcpus(1).build(), 1L << 30);
     if (state == GuestState.PAUSED) {
-      host.fill(vm, new SimulatedHypervisor.State(0, 0, false, Power.ON));
+      host.fill(vm, SimulatedHypervisor.State.BLANK);
     }
     String reason = why.replace("HOST", drill.runs("vm0").getLast());
     assertThat(status(drill.pass(30)).hosts().strays())
@@ -261,7 +260,7 @@ class SafeRacksTest {
     host.delete("vm0");
     assertThat(status(drill.pass(30)).vms().gone()).isEqualTo(1);
     host.receive(Attempt.newBuilder().setVm("vm0").setVcpus(1).build(), 1L << 30);
-    host.fill("vm0", new SimulatedHypervisor.State(0, 0, false, Power.ON));
+    host.fill("vm0", SimulatedHypervisor.State.BLANK);
     assertThat(status(drill.pass(30)).vms().gone()).isZero();
     assertThat(status(drill).hosts().strays()).isEmpty();
   }

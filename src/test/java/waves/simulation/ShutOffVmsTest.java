@@ -58,9 +58,9 @@ class ShutOffVmsTest {
   }
 
   @Test
-  void aDefinitionWhoseVmRunsElsewhereIsOnlyALeftover() {
+  void aDefinitionThatIsOnlyNamedMayBeANamesakeOfAVmThatRunsElsewhere() {
     drill.evacuate().pass(30);
-    assertSafe(relist("vm1"), "r0", "r1", "r2");
+    assertSafe(relist("vm1"), "r0", "r1");
   }
 
   @Test

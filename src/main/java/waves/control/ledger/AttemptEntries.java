@@ -220,8 +220,9 @@ record AttemptEntries(
         vm.name(),
         row -> {
           row.setHost(attempt.getDestination()).clearPresence().clearAwaitedUntilEpochMs();
+          new Proofs(ledger).give(row);
           if (attempt.getShutOff()) {
-            row.getShutOffBuilder().clearUnproved();
+            row.setShutOff(row.getShutOff());
           } else {
             row.clearShutOff();
           }

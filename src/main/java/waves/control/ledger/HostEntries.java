@@ -30,7 +30,6 @@ record HostEntries(Ledger ledger, AttemptEntries moves, Presences presences) {
           AgentState.newBuilder()
               .setNonce(join.getNonce())
               .setOccupiedOutsider(ledger.agent(host).getOccupiedOutsider())
-              .addAllShutOff(ledger.agent(host).getShutOffList())
               .setAssumesMtu(join.getAssumesMtu())
               .setHasResumeProgram(join.getHasResumeProgram())
               .setChecksGuests(join.getChecksGuests())
@@ -59,8 +58,7 @@ record HostEntries(Ledger ledger, AttemptEntries moves, Presences presences) {
   void powerOff(String host, boolean anyway) {
     String reason = "the operator said that " + host + " is off";
     AgentState before = ledger.agent(host);
-    AgentState.Builder off =
-        AgentState.newBuilder().setOff(true).addAllShutOff(before.getShutOffList());
+    AgentState.Builder off = AgentState.newBuilder().setOff(true);
     if (!anyway) {
       off.putAllOffAddresses(before.getOffAddressesMap())
           .putAllOffAddresses(before.getAddressesMap())
@@ -109,10 +107,8 @@ record HostEntries(Ledger ledger, AttemptEntries moves, Presences presences) {
   private void succeed(String host, AgentState.Builder next, String reason) {
     AgentState before = ledger.agent(host);
     next.setLastHall(before.getLastHall()).setLastRack(before.getLastRack());
-    next.addAllForwards(before.getForwardsList())
-        .addAllLeft(before.getLeftList())
-        .addAllLeftovers(before.getLeftoversList())
-        .addAllForgotten(before.getForgottenList());
+    next.addAllForwards(before.getForwardsList()).addAllForgotten(before.getForgottenList());
+    DefinitionCensus.carryOver(before, next);
     ledger.putAgent(next.setHost(host).setIncarnation(before.getIncarnation() + 1).build());
     ledger.transfers().awaiting(host).stream()
         .filter(transfer -> transfer.getSource().equals(host))
@@ -139,7 +135,7 @@ record HostEntries(Ledger ledger, AttemptEntries moves, Presences presences) {
           ledger.agent(agent.getHost()).toBuilder().setStrays(record.getStrays()).build());
     }
     if (own && record.hasShutOff()) {
-      ledger.putAgent(ShutOffVms.relisted(ledger.agent(agent.getHost()), record.getShutOff()));
+      new DefinitionCensus(ledger).apply(agent.getHost(), record.getShutOff());
     }
     if (own && record.getClearedCount() > 0) {
       new ForgottenAttempts(ledger).clear(agent.getHost(), record.getClearedList());
@@ -181,6 +177,7 @@ record HostEntries(Ledger ledger, AttemptEntries moves, Presences presences) {
       return;
     }
     presences.listed(host.name(), record.getSeenList());
+    new Proofs(ledger).apply(record);
     record.getProgramsList().stream()
         .filter(result -> ListingCheck.isNews(fleet, host.name(), result))
         .forEach(this::noteProgram);

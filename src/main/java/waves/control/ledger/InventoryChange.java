@@ -173,8 +173,11 @@ final class InventoryChange {
     if (listed && filesKnowBetter(known, row)) {
       // If it is now in the other hall, it was moved cold, and a return takes it home.
       boolean leftCold = known.seen() && next.toHalls().contains(next.host(row.host()).hall());
+      if (known.observed().getShutOff().getSaved() && !row.host().equals(known.host().name())) {
+        new DefinitionCensus(ledger).keep(known);
+      }
       observed.setHost(row.host()).clearPresence().clearAwaitedUntilEpochMs();
-      observed.setSeen(known.switchedEpochMs() != 0).setPresumed(true);
+      observed.setSeen(known.switchedEpochMs() != 0).setPresumed(true).clearProvedInEra();
       observed.getJourneyBuilder().setHome(leftCold ? known.home() : "");
     } else if (!listed && (known.missing() || !hasHost) && !known.stranded()) {
       // To leave a VM out is the operator's word that it is not there. But files cannot drop a dead

@@ -44,7 +44,7 @@ public final class ListingCheck {
     if (occupied != ledger.agent(host).getOccupiedOutsider()) {
       record.setOccupiedOutsider(occupied);
     }
-    new ShutOffDefinitions(ledger).compare(host, listing, record);
+    new DefinitionCensus(ledger).compare(host, listing, record);
     new ForgottenAttempts(ledger).compare(host, listing, record);
     StorageCensus.compareForwards(ledger, host, listing, record);
     if (outsider) {
@@ -84,6 +84,7 @@ public final class ListingCheck {
     DiskCensus.compare(ledger, host, listing, record);
     Powers.compare(ledger, host, listing, record);
     Namesakes.compare(ledger.fleet(), host, listing, record);
+    new Proofs(ledger).compare(host, listing, record);
     long excessBytes = excessBytes(ledger, host, listing, record.getFoundList());
     if (excessBytes != ledger.excessBytes().getOrDefault(host, 0L)) {
       record.setExcessBytes(excessBytes);
@@ -106,18 +107,21 @@ public final class ListingCheck {
         || listing.getIncarnation() != ledger.agent(host).getIncarnation()) {
       return null;
     }
-    // No count of attempts is negative, so the record never passes for a whole listing's.
-    Reconcile.Builder record =
-        Reconcile.newBuilder()
-            .setHost(host)
-            .setIncarnation(listing.getIncarnation())
-            .setFinished(-1);
+    Reconcile.Builder record = partial(host, listing);
     DiskCensus.compareGuests(ledger, host, listing, record);
     StorageCensus.compareGuests(ledger, host, listing, record);
     Powers.compare(ledger, host, listing, record);
     return record.getImagesCount() + record.getDisksCount() + record.getPowersCount() > 0
         ? record.build()
         : null;
+  }
+
+  /** No count of attempts is negative, so this record never passes for a whole listing's. */
+  static Reconcile.Builder partial(String host, Listing listing) {
+    return Reconcile.newBuilder()
+        .setHost(host)
+        .setIncarnation(listing.getIncarnation())
+        .setFinished(-1);
   }
 
   private static boolean runsAgain(VmState vm, Listing listing) {

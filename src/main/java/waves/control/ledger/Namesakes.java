@@ -39,6 +39,14 @@ public final class Namesakes {
         || (vm.observed().getUuidHash() != 0 && isNews(vm, guest));
   }
 
+  /** Whether the guest's UUID is known to be the VM's, or its hypervisor gives it none. */
+  static boolean isSame(VmState vm, Guest guest) {
+    return !isOther(vm, guest)
+        && (guest.getUuid().isEmpty()
+            || !vm.vm().uuid().isEmpty()
+            || vm.observed().getUuidHash() != 0);
+  }
+
   private static boolean isNews(VmState vm, Guest guest) {
     return !guest.getUuid().isEmpty()
         && !vm.vm().isOtherThan(guest.getUuid())

@@ -59,6 +59,7 @@ record Presences(Ledger ledger, EventEntries told, long epochMs) {
   /** A shut-off VM is no longer one to move. It is not rebooting, so nothing waits for it. */
   void release(VmState vm, String reason) {
     Dropouts.note(ledger, vm, epochMs);
+    new DefinitionCensus(ledger).keep(vm);
     ledger
         .fleet()
         .observe(
@@ -72,7 +73,7 @@ record Presences(Ledger ledger, EventEntries told, long epochMs) {
   void vanished(VmState vm) {
     String host = vm.host().name();
     boolean defined = ledger.agent(host).getShutOffList().contains(vm.name());
-    if (vm.shutOff() && defined) {
+    if (defined && (vm.shutOff() || !vm.seen())) {
       release(vm, "it stays shut off on " + host);
       return;
     } else if (vm.shutOff() && vm.seen()) {
@@ -209,15 +210,21 @@ record Presences(Ledger ledger, EventEntries told, long epochMs) {
                 .setFoundStopped(stopped)
                 .getJourneyBuilder()
                 .setHome(home));
-    boolean unproved = before == null || !before.host().name().equals(host.name());
+    boolean elsewhere = before != null && !before.host().name().equals(host.name());
+    boolean namesake = before != null && Namesakes.isOther(before, guest);
+    if (before != null && elsewhere && (namesake || before.observed().getShutOff().getSaved())) {
+      new DefinitionCensus(ledger).keep(before);
+    }
     fleet.observe(
         guest.getVm(),
         row -> {
           if (guest.getState() == GuestState.RUNNING) {
             Powers.note(row, guest);
           }
-          if (guest.getShutOff() && unproved) {
-            row.getShutOffBuilder().setUnproved(true);
+          if (Proofs.runs(guest) && !namesake) {
+            new Proofs(ledger).give(row);
+          } else if (elsewhere || namesake) {
+            row.clearProvedInEra();
           }
         });
     noteDisks(guest);

@@ -1,37 +1,34 @@
 package waves.control.ledger;
 
+import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.rows.VmState;
-import waves.control.proto.AgentState;
 import waves.control.proto.CloudVm;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.control.proto.Listing;
-import waves.control.proto.Reconcile;
+import waves.control.proto.OpenFile;
 import waves.site.Host;
-import waves.site.SiteCheck;
 
 /**
  * Decides what each shut-off definition on a host is. It is one of three things:
  *
  * <ul>
  *   <li>the VM itself, which is a row of the ledger and moves like any other;
- *   <li>a leftover of a VM that is on another host, which counts for nothing;
- *   <li>one that stays, because it was left on purpose, cannot be moved, or may be a leftover. It
- *       is known by its name alone, and occupies its host unless it was left.
+ *   <li>a {@linkplain #isLeftover proved leftover} of a VM that is on another host, which counts
+ *       for nothing;
+ *   <li>one that stays, as every other does. It occupies its host and its storage unless it was
+ *       {@linkplain ShutOffVms left on purpose}.
  * </ul>
  */
 public record ShutOffDefinitions(Ledger ledger) {
-  /** So many of a host's shut-off VMs are logged, to be named once it is off. */
-  private static final int MOST_LOGGED = 1000;
-
   /**
    * The listing as the leader reads it, with each definition that is its VM among the guests, as
    * {@code RUNNING}.
@@ -43,21 +40,121 @@ public record ShutOffDefinitions(Ledger ledger) {
       return listing;
     }
     Predicate<String> left = new ShutOffVms(ledger).leftOn(host);
+    Set<String> leftovers = leftovers(host, listing);
     Listing.Builder read = listing.toBuilder();
     for (Guest guest : listing.getShutOffGuestsList()) {
-      if (!left.test(guest.getVm())
-          && !isOfLiveMoveTo(host, guest.getVm())
-          && doubt(host, guest.getVm(), definers) == null) {
+      String vm = guest.getVm();
+      if (!leftovers.contains(vm)
+          && !left.test(vm)
+          && !isOfLiveMoveTo(ledger, host, vm)
+          && doubt(host, vm, definers) == null) {
         read.addGuests(guest.toBuilder().setState(GuestState.RUNNING));
       }
     }
     return read.build();
   }
 
+  /** The host's shut-off VMs that no move will take away, by its listing or else by the log. */
+  public List<String> staying(String host, @Nullable Listing listing) {
+    Listing known =
+        listing != null && listing.getAnswered()
+            ? listing
+            : Listing.newBuilder().addAllShutOff(ledger.agent(host).getShutOffList()).build();
+    Set<String> rows = ledger.fleet().residents(host);
+    Set<String> leftovers = leftovers(host, known);
+    return known.getShutOffList().stream()
+        .filter(vm -> !rows.contains(vm) && !leftovers.contains(vm))
+        .toList();
+  }
+
+  /** The names of the listed definitions that are proved to be leftovers. */
+  public Set<String> leftovers(String host, Listing listing) {
+    if (listing.getShutOffCount() == 0 || !ledger.hasInventory()) {
+      return Set.of();
+    }
+    LoggedDefinitions logged = LoggedDefinitions.of(ledger.agent(host));
+    Map<String, Guest> described = described(listing.getShutOffGuestsList());
+    return listing.getShutOffList().stream()
+        .filter(vm -> isLeftover(host, vm, described.get(vm), logged))
+        .collect(toSet());
+  }
+
+  static Map<String, Guest> described(List<Guest> guests) {
+    return guests.stream().collect(toMap(Guest::getVm, guest -> guest, (first, _) -> first));
+  }
+
+  /**
+   * Whether the definition is proved to hold nothing that is newer than its VM on another host.
+   * Nothing else may call a definition a leftover.
+   *
+   * @param guest null if only the name is known, from the log or from an older agent
+   */
+  private boolean isLeftover(
+      String host, String name, @Nullable Guest guest, LoggedDefinitions logged) {
+    if (!(ledger.fleet().find(name) instanceof VmState vm) || vm.host().name().equals(host)) {
+      return false;
+    } else if (isSentAway(host, name)) {
+      return true;
+    } else if (!isProved(vm)
+        || !isOnItsHost(vm)
+        || logged.ranAsStrays().contains(name)
+        || cloudPutsOn(host, name)) {
+      return false;
+    } else if (guest == null) {
+      return logged.explains(name);
+    }
+    // Data of its own is older only if the VM has run, or left, while this agent saw it lie idle.
+    return Namesakes.isSame(vm, guest)
+        && !guest.getSaved()
+        && (!vm.shutOff()
+            || (logged.explains(name) && !logged.unwatched())
+            || !hasDataOfItsOwn(guest, vm));
+  }
+
+  /** Whether the VM is known to be on the host that its row names. */
+  boolean isProved(VmState vm) {
+    return new Proofs(ledger).hasProof(vm)
+        || (vm.confirmed() && cloudPutsOn(vm.host().name(), vm.name()));
+  }
+
+  /** A control plane starts a server only on the host that its record names. */
+  private boolean cloudPutsOn(String host, String vm) {
+    return ledger.fleet().cloud().vm(vm) instanceof CloudVm server && server.getHost().equals(host);
+  }
+
+  private boolean isOnItsHost(VmState vm) {
+    return vm.present() || new ShutOffVms(ledger).isLeft(vm);
+  }
+
+  /** Whether a move has committed the VM to another host, and this one has yet to drop its copy. */
+  private boolean isSentAway(String host, String vm) {
+    return ledger.attempts().ofVm(vm).stream()
+        .anyMatch(attempt ->
+            attempt.getSource().equals(host)
+                && attempt.getDestination().equals(ledger.fleet().get(vm).host().name())
+                && !attempt.getDoubted()
+                && Attempts.awaits(attempt, host));
+  }
+
+  /** The log has no key of a file that is local to a host, so such a file is never the VM's. */
+  private static boolean hasDataOfItsOwn(Guest guest, VmState vm) {
+    Set<Long> shared =
+        vm.observed().getStorage().getFilesList().stream()
+            .filter(file -> !file.getStore().isEmpty() || file.getTrace() == OpenFile.Trace.TRACED)
+            .map(OpenFile::getKey)
+            .collect(toSet());
+    return guest.getStateBytes() > 0
+        || guest.getDisksUnknown()
+        || guest.getDiskServersUnknown()
+        || guest.getDisksList().stream().anyMatch(disk -> disk.getStore().isEmpty())
+        || guest.getStorage().getFilesList().stream()
+            .anyMatch(file -> file.getKey() == 0 || !shared.contains(file.getKey()));
+  }
+
   /**
    * A live migration stores the definition at its destination, where it may outlast the process.
    */
-  private boolean isOfLiveMoveTo(String host, String vm) {
+  static boolean isOfLiveMoveTo(Ledger ledger, String host, String vm) {
     return ledger.attempts().ofVm(vm).stream()
         .anyMatch(attempt ->
             !attempt.getShutOff()
@@ -65,10 +162,26 @@ public record ShutOffDefinitions(Ledger ledger) {
                 && Attempts.awaits(attempt, host));
   }
 
-  /** Why a VM that {@link #staying stays} does, with what the operator can do about it. */
+  /** The same for a host whose agent answers. */
   public String whyItStays(String host, String vm, Function<String, Set<String>> definers) {
-    return doubt(host, vm, definers) instanceof String doubt
-        ? doubt
+    return whyItStays(host, vm, Listing.getDefaultInstance(), definers);
+  }
+
+  /** Why a VM that {@link #staying stays} does, with what the operator can do about it. */
+  public String whyItStays(
+      String host, String vm, @Nullable Listing listing, Function<String, Set<String>> definers) {
+    Guest guest = listing == null ? null : described(listing.getShutOffGuestsList()).get(vm);
+    if (guest != null
+        && ledger.fleet().find(vm) instanceof VmState known
+        && !known.host().name().equals(host)
+        && Namesakes.isOther(known, guest)) {
+      return "another VM named %s, with a different UUID, is or was on %s; rename one of them"
+          .formatted(vm, known.host().name());
+    } else if (doubt(host, vm, definers) instanceof String doubt) {
+      return doubt;
+    }
+    return listing == null
+        ? "%s last listed %s as shut off, and does not answer now".formatted(host, vm)
         : "the agent of %s cannot move shut-off VMs; upgrade it, or start %s so that it moves"
             .formatted(host, vm);
   }
@@ -78,6 +191,7 @@ public record ShutOffDefinitions(Ledger ledger) {
     Fleet fleet = ledger.fleet();
     VmState known = fleet.find(vm);
     CloudVm server = fleet.cloud().vm(vm);
+    boolean here = known != null && known.host().name().equals(host);
     if (server == null
         && ((fleet.findHost(host) instanceof Host listed && listed.managed())
             || fleet.cloud().host(host) != null)) {
@@ -86,19 +200,16 @@ public record ShutOffDefinitions(Ledger ledger) {
     } else if (server != null && server.getStopped() && !server.getShutOff()) {
       return "its control plane does not migrate %s while it is suspended, shelved or soft-deleted; resume, offload or delete it there"
           .formatted(vm);
-    } else if (known != null && known.host().name().equals(host) && !isUnproved(known)) {
-      return null;
-    } else if (server != null
-        && server.getHost().equals(host)
-        && (known == null || !known.present() || known.host().name().equals(host))) {
-      // The control plane starts a server only on the host that its record names.
+    } else if (cloudPutsOn(host, vm) && (known == null || !known.present() || here)) {
       return null;
     }
+    boolean provedHere = known != null && here && isProved(known);
     String other =
-        known != null && !known.host().name().equals(host) && !known.missing()
+        known != null && !here && claimsItsHost(known)
             ? known.host().name()
             : definers.apply(vm).stream()
                 .filter(one -> !one.equals(host))
+                .filter(one -> !provedHere || ledger.agent(one).getRanAsStraysList().contains(vm))
                 .sorted()
                 .findFirst()
                 .orElse(null);
@@ -106,67 +217,19 @@ public record ShutOffDefinitions(Ledger ledger) {
       return "%s may be an old definition, since a VM of that name is or was on %s; undefine the wrong one, or start the right one so that it moves"
           .formatted(vm, other);
     }
-    return ledger.agent(host).getLeftoversList().contains(vm)
+    return !provedHere && ledger.agent(host).getLeftoversList().contains(vm)
         ? "%s may be an old definition, since a VM of that name was on another host; undefine it, or start it so that it moves"
             .formatted(vm)
         : null;
   }
 
-  private static boolean isUnproved(VmState vm) {
-    return vm.observed().getShutOff().getUnproved();
-  }
-
-  /** The host's shut-off VMs, without leftovers, by its listing or else by the log. */
-  private Stream<String> defined(String host, @Nullable Listing listing) {
-    if (listing == null || !listing.getAnswered()) {
-      return ledger.agent(host).getShutOffList().stream().filter(vm -> !isElsewhere(host, vm));
-    }
-    Set<String> namesakes =
-        listing.getShutOffGuestsList().stream()
-            .filter(guest ->
-                ledger.fleet().find(guest.getVm()) instanceof VmState known
-                    && Namesakes.isOther(known, guest))
-            .map(Guest::getVm)
-            .collect(toSet());
-    return listing.getShutOffList().stream()
-        .filter(vm -> namesakes.contains(vm) || !isElsewhere(host, vm));
-  }
-
-  private boolean isElsewhere(String host, String vm) {
-    return ledger.fleet().find(vm) instanceof VmState known
-        && known.present()
-        && !known.host().name().equals(host)
-        && !isUnproved(known);
-  }
-
-  /** The host's shut-off VMs that no move will take away, by its listing or else by the log. */
-  public List<String> staying(String host, @Nullable Listing listing) {
-    Set<String> rows = ledger.fleet().residents(host);
-    return defined(host, listing).filter(vm -> !rows.contains(vm)).toList();
-  }
-
-  /** Adds the host's names of definitions to the record, if they differ from the ledger's. */
-  void compare(String host, Listing listing, Reconcile.Builder record) {
-    AgentState agent = ledger.agent(host);
-    List<String> vms = toLog(defined(host, listing));
-    List<String> leftovers =
-        toLog(listing.getShutOffList().stream().filter(vm -> isLeftover(agent, vm)));
-    if (!vms.equals(agent.getShutOffList()) || !leftovers.equals(agent.getLeftoversList())) {
-      record.getShutOffBuilder().addAllVms(vms).addAllLeftovers(leftovers);
-    }
-  }
-
-  private boolean isLeftover(AgentState agent, String vm) {
-    if (ledger.fleet().find(vm) instanceof VmState known
-        && known.confirmed()
-        && !isUnproved(known)) {
-      return !known.host().name().equals(agent.getHost())
-          && ListingCheck.isAtRest(ledger, vm, agent.getHost());
-    }
-    return agent.getLeftoversList().contains(vm);
-  }
-
-  private static List<String> toLog(Stream<String> vms) {
-    return vms.filter(vm -> vm.length() <= SiteCheck.MOST_NAME_CHARS).limit(MOST_LOGGED).toList();
+  /**
+   * Whether the row speaks against a definition on any other host. It does not once its own host
+   * has been found to lack a VM that only files, a definition or a backup put there.
+   */
+  private boolean claimsItsHost(VmState vm) {
+    boolean wasWrong =
+        !vm.present() && !vm.stranded() && (vm.shutOff() || !vm.seen()) && !isProved(vm);
+    return !vm.missing() && !wasWrong;
   }
 }

@@ -1,8 +1,8 @@
 package waves.control.ledger;
 
+import static java.util.stream.Collectors.toSet;
 import static waves.site.Problems.quote;
 
-import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,13 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.AgentState;
 import waves.control.proto.Leave;
 import waves.control.proto.LeftVm;
 import waves.control.proto.Listing;
-import waves.control.proto.Reconcile;
 import waves.control.proto.Reply;
 import waves.control.proto.Request;
 import waves.site.Host;
@@ -46,20 +46,64 @@ public record ShutOffVms(Ledger ledger) {
   }
 
   /** Tells which VMs are to stay on the host if they are shut off there. */
-  Predicate<String> leftOn(String name) {
+  public Predicate<String> leftOn(String name) {
     return ledger.fleet().findHost(name) instanceof Host host && rackLeavesAll(host)
         ? _ -> true
         : leftByName(name)::contains;
   }
 
+  /** Whether the VM is no longer one to move only because it is left on its host. */
+  public boolean isLeft(VmState vm) {
+    String host = vm.host().name();
+    return !vm.present()
+        && ledger.agent(host).getShutOffList().contains(vm.name())
+        && leftOn(host).test(vm.name());
+  }
+
   /**
-   * Whether a {@link VmState#stranded stranded} VM has no more use for its disks, because it is
-   * left on its host, or that host is back without it.
+   * Whether a {@link VmState#stranded stranded} VM has no more use for its disks, because its host
+   * is back without it, or it {@linkplain #mayLoseStorage may lose them}.
    */
-  public boolean isGivenUp(VmState vm) {
+  public boolean isGivenUp(VmState vm, Set<Long> drains) {
     AgentState agent = ledger.agent(vm.host().name());
     return !(agent.getOff() || agent.getShutOffList().contains(vm.name()))
-        || leftOn(vm.host().name()).test(vm.name());
+        || mayLoseStorage(vm.host().name(), vm.name(), drains);
+  }
+
+  /**
+   * Whether the operator has accepted that a VM which is shut off on this host loses its storage. A
+   * drain may be for a mere reboot, so a VM that is left for one still needs any storage but what
+   * that drain takes down.
+   *
+   * @param drains those for which the storage is to lose power
+   */
+  public boolean mayLoseStorage(String host, String vm, Set<Long> drains) {
+    Fleet fleet = ledger.fleet();
+    if (fleet.findHost(host) instanceof Host listed
+        && rackLeavesAll(listed)
+        && (isEvacuated(listed)
+            || fleet.hostDrains().havingOut(host).stream()
+                .anyMatch(drain -> drains.contains(drain.getId())))) {
+      return true;
+    }
+    return ledger.agent(host).getLeftList().stream()
+        .anyMatch(one ->
+            one.getVm().equals(vm)
+                && (one.getDrain() == 0
+                    || (drains.contains(one.getDrain())
+                        && drainsOf(host).contains(one.getDrain()))));
+  }
+
+  /** The ids of the drains for which any VM may be left. */
+  public Set<Long> leavingDrains() {
+    return Stream.concat(
+            ledger.fleet().hostDrains().open().stream()
+                .filter(Request::getLeaveShutOff)
+                .map(Request::getId),
+            ledger.agents().stream()
+                .flatMap(agent -> agent.getLeftList().stream())
+                .map(LeftVm::getDrain))
+        .collect(toSet());
   }
 
   /** Calls off the moves of the VMs that an entry has left. One that is committed goes on. */
@@ -97,6 +141,11 @@ public record ShutOffVms(Ledger ledger) {
             ? List.of(fleet.requests().get(evacuation))
             : fleet.hostDrains().havingOut(host.name());
     return !requests.isEmpty() && requests.stream().allMatch(Request::getLeaveShutOff);
+  }
+
+  /** Whether an evacuation empties the host, which then loses power for more than a drain. */
+  public boolean isEvacuated(Host host) {
+    return ledger.fleet().scopes().emptying(host) != 0;
   }
 
   /** Applies `waves leave`. */
@@ -161,9 +210,7 @@ public record ShutOffVms(Ledger ledger) {
 
   /** The drain with whose turn a decision made now ends, or 0 if only the VM's start ends it. */
   private long occasion(String name) {
-    boolean isEvacuated =
-        ledger.fleet().findHost(name) instanceof Host host
-            && ledger.fleet().scopes().emptying(host) != 0;
+    boolean isEvacuated = ledger.fleet().findHost(name) instanceof Host host && isEvacuated(host);
     return isEvacuated || drainsOf(name).isEmpty() ? 0 : drainsOf(name).getLast();
   }
 
@@ -173,18 +220,5 @@ public record ShutOffVms(Ledger ledger) {
         .filter(drain -> drain.getOutList().contains(host) || drain.getWaitingList().contains(host))
         .map(Request::getId)
         .toList();
-  }
-
-  /** The host's record with a new list of its shut-off VMs, and no decision about any other. */
-  static AgentState relisted(AgentState agent, Reconcile.ShutOff shutOff) {
-    Set<String> still = Set.copyOf(shutOff.getVmsList());
-    return agent.toBuilder()
-        .clearShutOff()
-        .addAllShutOff(shutOff.getVmsList())
-        .clearLeftovers()
-        .addAllLeftovers(shutOff.getLeftoversList())
-        .clearLeft()
-        .addAllLeft(Iterables.filter(agent.getLeftList(), one -> still.contains(one.getVm())))
-        .build();
   }
 }

@@ -169,6 +169,25 @@ public final class StorageCensus {
         .build();
   }
 
+  /** The same for a shut-off definition that is no row, so that no row says anything of it. */
+  static Guest ofDefinition(Ledger ledger, Guest guest, Listing listing) {
+    Guest whole = guest.toBuilder().setState(GuestState.RUNNING).build();
+    return Guest.newBuilder()
+        .setVm(guest.getVm())
+        .addAllDiskServers(guest.getDiskServersList())
+        .setStorage(worthLogging(new LinkedHashSet<>(files(ledger, whole, listing))))
+        .build();
+  }
+
+  /** The same, from what the VM's host has last said of it. */
+  static Guest ofRow(VmState vm) {
+    Guest.Builder guest = Guest.newBuilder().setVm(vm.name()).addAllDiskServers(vm.diskServers());
+    if (vm.observed().hasStorage()) {
+      guest.setStorage(vm.observed().getStorage());
+    }
+    return guest.build();
+  }
+
   private static StorageUse.Builder worthLogging(Set<OpenFile> files) {
     return StorageUse.newBuilder()
         .addAllFiles(

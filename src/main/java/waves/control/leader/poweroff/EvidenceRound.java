@@ -1,5 +1,7 @@
 package waves.control.leader.poweroff;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
@@ -42,7 +44,15 @@ public final class EvidenceRound {
   private final RackCheck check;
   private final Function<Host, Finding> cloud;
   private final long round;
+
+  /** By the drains for which storage is to lose power, since each may have left VMs of its own. */
+  private final Map<Set<Long>, DiskDependents.Testimony> testimonies = new HashMap<>();
+
+  private final Supplier<Set<Long>> leavingDrains;
+
+  /** For storage that no drain takes down. */
   private final DiskDependents.Testimony disks;
+
   private final Function<Host, Finding> outsiders;
   private final Map<HallRack, Boolean> vacantRacks = new HashMap<>();
 
@@ -74,10 +84,24 @@ public final class EvidenceRound {
     this.round = round;
     racks = new SafeRacks(ledger);
     shutOffVms = new ShutOffVms(ledger);
-    disks = registry.dependents.testify();
+    leavingDrains = Suppliers.memoize(shutOffVms::leavingDrains);
+    disks = testimony(Set.of());
     outsiders = check.outsiders(round);
     unheard = Suppliers.memoize(() -> check.unheardUsers(round));
     ledger.fleet().hostDrains().all().forEach(this::note);
+  }
+
+  private DiskDependents.Testimony testimony(Set<Long> drains) {
+    return testimonies.computeIfAbsent(drains, registry.dependents::testify);
+  }
+
+  /** For the storage that goes down with a host that drains have out. */
+  private DiskDependents.Testimony forItsDrains(String host) {
+    return testimony(
+        ledger.fleet().hostDrains().havingOut(host).stream()
+            .map(Request::getId)
+            .filter(leavingDrains.get()::contains)
+            .collect(toSet()));
   }
 
   /** A store that stands beside none of the hosts that are out counts against them all. */
@@ -141,8 +165,8 @@ public final class EvidenceRound {
         Iterables.filter(fleet.site().stores(), store -> store.hall().equals(hall)),
         store ->
             fleet.files().hostsOf(hall).stream().map(HallRack::of).allMatch(this::isVacant)
-                ? unlessUnheard(ofStore(store), _ -> false)
-                : ofStore(store));
+                ? unlessUnheard(ofStore(store, disks), _ -> false)
+                : ofStore(store, disks));
   }
 
   /** Whether any finding rests on no guest anywhere using some store or disk server. */
@@ -173,7 +197,8 @@ public final class EvidenceRound {
    * already emptied are excused from answering, since the operator is taking them down too.
    */
   private Finding forDrains(Finding own, String host) {
-    Finding all = takenDown.get(host).stream().map(disks::ofStore).reduce(own, Finding::and);
+    Finding all =
+        takenDown.get(host).stream().map(forItsDrains(host)::ofStore).reduce(own, Finding::and);
     if (!takenDown.containsKey(host) && !disks.acceptsDisks(host)) {
       return all;
     }
@@ -191,8 +216,8 @@ public final class EvidenceRound {
     return vacantRacks.computeIfAbsent(rack, check::isVacant);
   }
 
-  private Finding ofStore(Store store) {
-    return disks.ofStore(store).and(awaitedDisks(store));
+  private Finding ofStore(Store store, DiskDependents.Testimony testimony) {
+    return testimony.ofStore(store).and(awaitedDisks(store));
   }
 
   /** Reserves a store that an open drain or evacuation may send disks to. */
@@ -221,7 +246,7 @@ public final class EvidenceRound {
                       Shell.option("waves resolve --host-off", name),
                       Shell.option("waves drain --skip", name)));
     }
-    Finding served = forDrains(disks.ofHost(name), name);
+    Finding served = forDrains(forItsDrains(name).ofHost(name), name);
     return new Evidence(proof, Finding.CLEAR, Finding.CLEAR, served, served, shutOff(name), false);
   }
 
@@ -247,18 +272,20 @@ public final class EvidenceRound {
     boolean drained = vacant && ledger.controls().emptied().contains(name);
     boolean inVacantRack =
         vacant && ledger.fleet().isToPowerOff(host.hall()) && isVacant(HallRack.of(host));
-    Finding own = disks.ofHost(name);
+    DiskDependents.Testimony drainDisks = forItsDrains(name);
+    DiskDependents.Testimony rackDisks = shutOffVms.isEvacuated(host) ? disks : drainDisks;
+    Finding awaited = Finding.CLEAR;
     for (Store store : ledger.fleet().site().stores()) {
-      own = disks.isServerOf(name, store) ? own.and(awaitedDisks(store)) : own;
+      awaited = disks.isServerOf(name, store) ? awaited.and(awaitedDisks(store)) : awaited;
     }
-    Finding ofRack = own;
-    Finding ofDrain = own;
+    Finding ofRack = rackDisks.ofHost(name).and(awaited);
+    Finding ofDrain = drainDisks.ofHost(name).and(awaited);
     boolean hasStorage = inVacantRack && disks.acceptsDisks(name);
     for (Store store : ledger.fleet().site().stores()) {
       if (store.standsIn(host.hall(), host.rack())) {
         hasStorage |= inVacantRack;
-        ofRack = ofRack.and(ofStore(store));
-        ofDrain = ledger.agent(name).getOff() ? ofDrain : ofDrain.and(disks.beside(store));
+        ofRack = ofRack.and(ofStore(store, rackDisks));
+        ofDrain = ledger.agent(name).getOff() ? ofDrain : ofDrain.and(drainDisks.beside(store));
       }
     }
     if (inVacantRack
@@ -274,10 +301,12 @@ public final class EvidenceRound {
     if (outByRack.contains(name)) {
       ofDrain =
           ofDrain.and(
-              outByOneRack.contains(name) ? disks.inAnyRack(host.hall()) : disks.inAnyHall());
+              outByOneRack.contains(name)
+                  ? drainDisks.inAnyRack(host.hall())
+                  : drainDisks.inAnyHall());
     }
     Finding shutOff = vacant ? shutOff(name) : Finding.CLEAR;
-    ofRack = ofRack.and(disks.anywhere()).and(disks.inAnyRack(host.hall()));
+    ofRack = ofRack.and(rackDisks.anywhere()).and(rackDisks.inAnyRack(host.hall()));
     return new Evidence(
         drained || inVacantRack ? check.proof(name, round) : Finding.CLEAR,
         vacant ? cloud.apply(host) : Finding.CLEAR,

@@ -118,7 +118,7 @@ final class UnaskedHosts {
     for (VmState vm : ledger.fleet().allOn(host)) {
       if (vm.present() || vm.keepsPlace() || vm.stranded()) {
         noteUsers(host, vm.name(), vm.observed().getStorage().getFilesList());
-        if (isOnStore(vm) && !(vm.stranded() && new ShutOffVms(ledger).isGivenUp(vm))) {
+        if (isOnStore(vm) && !(vm.stranded() && new ShutOffVms(ledger).isGivenUp(vm, Set.of()))) {
           doubts.add(
               new Finding(
                   vm.name(),
@@ -126,6 +126,19 @@ final class UnaskedHosts {
                       "%s has disks on %s, and is on %s, %s"
                           .formatted(vm.name(), store, host, why))));
         }
+      }
+    }
+    for (Guest staying : ledger.agent(host).getStayingList()) {
+      List<OpenFile> files = staying.getStorage().getFilesList();
+      noteUsers(host, "", files);
+      if (files.stream().anyMatch(file -> file.getStore().equals(store))
+          && !new ShutOffVms(ledger).mayLoseStorage(host, staying.getVm(), Set.of())) {
+        doubts.add(
+            new Finding(
+                "",
+                ImageUses.unknown(
+                    "%s has disks on %s, and is shut off on %s, %s"
+                        .formatted(staying.getVm(), store, host, why))));
       }
     }
   }

@@ -109,14 +109,18 @@ public final class DiskDependents {
     }
   }
 
-  /** What it says now. The ledger must have an inventory. */
-  public Testimony testify() {
-    return new Testimony(_ -> true);
+  /**
+   * What it says now. The ledger must have an inventory.
+   *
+   * @param drains those for which the storage in question is to lose power
+   */
+  public Testimony testify(Set<Long> drains) {
+    return new Testimony(user -> !users.isGivenUp(user, drains));
   }
 
   /** What the hall will still serve once it is emptied, and disks have gone with their VMs. */
   public List<String> servedAfterwards() {
-    var later = new Testimony(vm -> !takesItsDisks(vm));
+    var later = new Testimony(user -> !takesItsDisks(user) && !users.isGivenUp(user, Set.of()));
     String hall = ledger.fleet().site().evacuation().from();
     Stream<Finding> served =
         Stream.concat(
@@ -263,7 +267,21 @@ public final class DiskDependents {
                   Finding.unknown(
                       "the agents of %s are too old to tell what serves their disks; upgrade them"
                           .formatted(vms)));
-      untold = ofOldAgents.and(unlistedGuests()).and(unheardForwarder()).and(unsureForwarder());
+      untold =
+          ofOldAgents
+              .and(unlistedGuests())
+              .and(undescribed())
+              .and(unheardForwarder())
+              .and(unsureForwarder());
+    }
+
+    private Finding undescribed() {
+      return naming(
+          users.of(Kind.UNDESCRIBED, ""),
+          vms ->
+              Finding.unknown(
+                  "no agent has said what serves the disks of %s; upgrade the agent there, or give those disks up with `waves leave`"
+                      .formatted(vms)));
     }
 
     public Finding anywhere() {

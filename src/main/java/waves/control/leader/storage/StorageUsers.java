@@ -5,6 +5,7 @@ import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeMultiset;
 import java.util.ArrayList;
@@ -50,10 +51,13 @@ final class StorageUsers {
     /** The same, where the look-up failed. */
     FAILED,
     /** On anything, as its agent is too old to tell. It has no name. */
-    UNTOLD
+    UNTOLD,
+    /** On any storage, as it is a definition that no agent has described. It has no name. */
+    UNDESCRIBED
   }
 
   private final Ledger ledger;
+  private final StayingUsers staying;
   private VmTable followed = new VmTable();
   private final SetMultimap<Use, String> logged =
       MultimapBuilder.hashKeys().treeSetValues().build();
@@ -71,12 +75,14 @@ final class StorageUsers {
 
   StorageUsers(Ledger ledger) {
     this.ledger = ledger;
+    staying = new StayingUsers(ledger);
     ledger.agents().forEach(agent -> useLog(agent.getHost()));
   }
 
   /** Takes a listing that the hypervisor has answered. */
   void listed(String host, Listing listing) {
     forget(host);
+    staying.listed(host, listing);
     for (Guest guest : listing.getGuestsList()) {
       String declared =
           ledger.fleet().find(guest.getVm()) instanceof VmState vm ? vm.listed().store() : "";
@@ -111,6 +117,7 @@ final class StorageUsers {
     VmTable latest = ledger.fleet().copyOfAll();
     latest.changesFrom(followed, this::follow);
     followed = latest;
+    staying.followLedger();
   }
 
   private void follow(@Nullable VmState old, @Nullable VmState next) {
@@ -154,7 +161,7 @@ final class StorageUsers {
    * A row names one store. That accounts for the files which are in no store's folder, unless it is
    * the store of some that are.
    */
-  private static Set<Use> uses(List<String> servers, List<OpenFile> files, String declared) {
+  static Set<Use> uses(List<String> servers, List<OpenFile> files, String declared) {
     Set<Use> uses = new HashSet<>();
     servers.forEach(address -> uses.add(new Use(Kind.SERVER, address)));
     boolean spent = files.stream().anyMatch(file -> file.getStore().equals(declared));
@@ -185,20 +192,38 @@ final class StorageUsers {
   /** It is lazy, since a store can serve every VM. */
   Stream<String> of(Kind kind, String name) {
     var use = new Use(kind, name);
-    return Stream.concat(
-            logged.get(use).stream().filter(vm -> !isGivenUp(vm)),
+    return Streams.concat(
+            logged.get(use).stream(),
             listed.row(use).entrySet().stream()
                 .filter(each -> !ledger.agent(each.getKey()).getOff())
                 .flatMap(each -> each.getValue().stream())
-                .sorted())
+                .sorted(),
+            staying.of(use))
         .distinct();
   }
 
-  private boolean isGivenUp(String name) {
-    return ledger.fleet().find(name) instanceof VmState vm
+  /**
+   * Whether a user that {@link #of} names is a shut-off VM that has no more need of its storage.
+   *
+   * @param drains those for which the storage is to lose power
+   */
+  boolean isGivenUp(String user, Set<Long> drains) {
+    var shutOff = new ShutOffVms(ledger);
+    if (staying.find(user) instanceof StayingUsers.Definition definition) {
+      return shutOff.mayLoseStorage(definition.host(), definition.vm(), drains);
+    }
+    return ledger.fleet().find(user) instanceof VmState vm
         && vm.stranded()
         && !vm.keepsPlace()
-        && new ShutOffVms(ledger).isGivenUp(vm);
+        && shutOff.isGivenUp(vm, drains)
+        && !listedNow(user);
+  }
+
+  /** A guest of a stranded VM's name may have started elsewhere, and not be in the log yet. */
+  private boolean listedNow(String vm) {
+    return listed.rowMap().values().stream()
+        .flatMap(byHost -> byHost.entrySet().stream())
+        .anyMatch(each -> each.getValue().contains(vm) && !ledger.agent(each.getKey()).getOff());
   }
 
   /** Whether a guest uses a disk at this address, or is known to have used one. */
@@ -208,7 +233,7 @@ final class StorageUsers {
 
   /** The names that guests have a use of this kind for, in order. */
   Stream<String> names(Kind kind) {
-    return Sets.union(logged.keySet(), listed.rowKeySet()).stream()
+    return Sets.union(Sets.union(logged.keySet(), listed.rowKeySet()), staying.uses()).stream()
         .filter(use -> use.kind == kind)
         .map(Use::name)
         .sorted();

@@ -1,0 +1,235 @@
+package waves.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import waves.control.ledger.inventory.Inventories;
+import waves.control.proto.AskDrain;
+import waves.control.proto.Command;
+import waves.control.proto.Evacuate;
+import waves.control.proto.Leave;
+import waves.control.proto.OpenFile;
+import waves.scheduler.api.DrainStatus;
+import waves.simulation.SimulatedHypervisor.Data;
+import waves.site.Power;
+import waves.site.Site;
+import waves.site.Store;
+import waves.site.Vm;
+import waves.world.Fault;
+import waves.world.World;
+
+/**
+ * Which definitions of vm0 stay, and what they keep occupied. Host aN is alone in rack rN, and the
+ * store stands in r3.
+ */
+class StayingDefinitionsTest {
+  private static final Vm VM = Drill.hall(1).site().vms().getFirst();
+  private static final Data LOCAL = data("first", "");
+  private static final Data ON_STORE = data("first", "nfs");
+
+  /** A drill reads status only through a VM of its site. */
+  private static final Vm BYSTANDER = Drill.hall(3).site().vms().getLast().on("b3");
+
+  private final Site site =
+      Drill.hall(3)
+          .site()
+          .withVms(List.of(BYSTANDER))
+          .withStores(List.of(new Store("nfs", "a", List.of("r3"), 0, "")));
+  private final Drill drill = Drill.restorable(World.asGuessed(site));
+
+  private static Data data(String uuid, String store) {
+    OpenFile disk =
+        OpenFile.newBuilder().setKey(1).setStore(store).setTrace(OpenFile.Trace.LOCAL).build();
+    return new Data(uuid, disk, 0);
+  }
+
+  @Test
+  void aRowOfTheFilesDoesNotChooseBetweenTwoDefinitions() {
+    define("a0", LOCAL);
+    define("a1", LOCAL);
+    survey(VM);
+
+    assertThat(evacuate()).containsExactly("r2", "r3");
+    assertThat(reason(0)).contains("vm0 may be an old definition");
+
+    hypervisor("a0").delete("vm0");
+    drill.pass(30);
+    assertThat(evacuate()).containsExactly("r0", "r1", "r2", "r3");
+    assertThat(hypervisor("a1").shutOff()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDefinitionOfAVmThatRunsElsewhereIsALeftoverUnlessItIsSaved(boolean saved) {
+    hypervisor("b0").boot(VM, LOCAL);
+    hypervisor("a0").boot(VM.withPower(saved ? Power.SAVED : Power.SHUT_OFF), LOCAL);
+    survey();
+
+    assertThat(evacuate().contains("r0")).isEqualTo(!saved);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLeftoverMayHaveRunWhileItsAgentWasAwayIfItHasADiskOfItsOwn(boolean hasOwnDisk) {
+    Data data = hasOwnDisk ? LOCAL : ON_STORE;
+    hypervisor("b0").boot(VM, data);
+    define("a0", data);
+    survey();
+    turn("b0", Power.SHUT_OFF);
+    assertThat(evacuate()).contains("r0");
+
+    drill.fault(Fault.Action.KILL, "a0", 5).pass(10);
+
+    assertThat(safeRacks().contains("r0")).isEqualTo(!hasOwnDisk);
+    turn("b0", Power.ON);
+    assertThat(safeRacks()).contains("r0");
+  }
+
+  @Test
+  void aDefinitionThatHasRunAsAStrayIsNoLeftover() {
+    hypervisor("b0").boot(VM, LOCAL);
+    define("a0", LOCAL);
+    survey();
+    drill.fault(Fault.Action.KILL, "b0", 60).pass(1);
+    turn("b0", Power.SHUT_OFF);
+    turn("a0", Power.ON);
+    turn("a0", Power.SHUT_OFF);
+    drill.pass(60);
+
+    assertThat(evacuate()).doesNotContain("r0");
+  }
+
+  @Test
+  void aLeftoverStaysOneWhileItsVmIsLeft() {
+    hypervisor("a1").boot(VM, LOCAL);
+    define("a0", LOCAL);
+    survey();
+    turn("a1", Power.SHUT_OFF);
+    leave();
+
+    assertThat(evacuate()).contains("r0", "r1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void aStoreIsOccupiedByDefinitionsThatStayAlsoOnceTheirHostsAreOff(String hall) {
+    define(hall + 0, ON_STORE);
+    define(hall + 1, ON_STORE);
+    survey();
+    assertThat(evacuate()).doesNotContain("r3");
+
+    powerOff(hall + 0);
+    powerOff(hall + 1);
+    drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 3).pass(20);
+    assertThat(reason(3)).startsWith("store nfs serves the disks of vm0 (shut off on " + hall);
+
+    leave();
+    assertThat(safeRacks()).contains("r3");
+  }
+
+  @Test
+  void aStoreIsGivenUpOnlyForTheDrainThatLeavesItsVm() {
+    define("b0", ON_STORE);
+    survey();
+    drain(AskDrain.newBuilder().addHosts("b0"));
+
+    assertThat(evacuate()).doesNotContain("r3");
+  }
+
+  @Test
+  void aStoreGoesDownWithADrainThatLeavesItsVm() {
+    define("a3", ON_STORE);
+    survey();
+    drain(AskDrain.newBuilder().setHall("a").addRacks("r3"));
+
+    assertThat(drill.lookAtRacksAndDisks().status().drains())
+        .singleElement()
+        .returns(DrainStatus.State.DONE, DrainStatus::state);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNamesakeCountsOnceItsHostIsOff(boolean startsAfterwards) {
+    define("a0", LOCAL);
+    if (!startsAfterwards) {
+      hypervisor("b0").boot(VM, data("second", ""));
+    }
+    survey();
+    powerOff("a0");
+    if (startsAfterwards) {
+      hypervisor("b0").boot(VM, data("second", ""));
+    }
+
+    assertThat(evacuate()).doesNotContain("r0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoredRowDoesNotHideTheHostThatTheVmHasGoneTo(boolean oldHostAnswers) {
+    hypervisor("b0").boot(VM, LOCAL);
+    survey();
+    turn("b0", Power.SHUT_OFF);
+    int backup = drill.simulation.log.size();
+    hypervisor("b0").delete("vm0");
+    define("a0", LOCAL);
+    if (!oldHostAnswers) {
+      drill.simulation.injector.cutPower("b0");
+    }
+    drill.restore(backup).pass(30);
+
+    assertThat(evacuate().contains("r0")).isEqualTo(oldHostAnswers);
+    assertThat(hypervisor("a0").shutOff().isEmpty()).isEqualTo(oldHostAnswers);
+  }
+
+  private SimulatedHypervisor hypervisor(String host) {
+    return drill.simulation.halls.host(host).hypervisor;
+  }
+
+  private void define(String host, Data data) {
+    hypervisor(host).boot(VM.withPower(Power.SHUT_OFF), data);
+  }
+
+  private void turn(String host, Power power) {
+    assertThat(drill.simulation.halls.host(host).turnAsOwner("vm0", power)).isTrue();
+    drill.pass(5);
+  }
+
+  private void survey(Vm... rows) {
+    Site files = site.withVms(Lists.asList(BYSTANDER, rows));
+    drill.ask(Command.newBuilder().setSurvey(Inventories.encode(files)));
+    drill.pass(10);
+  }
+
+  private void leave() {
+    drill.ask(Command.newBuilder().setLeave(Leave.newBuilder().addVms("vm0")));
+  }
+
+  private void drain(AskDrain.Builder asked) {
+    drill.simulation.begin(Command.newBuilder().setDrain(asked.setLeaveShutOff(true)));
+    drill.pass(10);
+  }
+
+  private void powerOff(String host) {
+    drill.simulation.injector.cutPower(host);
+    drill.pass(30).ask(Command.newBuilder().setResolveHostOff(host));
+  }
+
+  /** Returns the racks that are then safe. */
+  private List<String> evacuate() {
+    drill.simulation.begin(Command.newBuilder().setEvacuate(Evacuate.newBuilder().setAnyway(true)));
+    drill.pass(30);
+    return safeRacks();
+  }
+
+  private List<String> safeRacks() {
+    return drill.lookAtRacksAndDisks().status().racks().safe();
+  }
+
+  private String reason(int rack) {
+    return drill.lookAtRacksAndDisks().racks().get(rack).reasons().getFirst();
+  }
+}
