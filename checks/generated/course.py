@@ -238,9 +238,10 @@ class Course:
 
         left = self.wait(unfinished) | futile.keys()
         rows = self.cluster.vms()
-        if left:
-            self.cluster.command(cancel={"vms": [member.name for member in left]})
+        if staying := [member.name for member in due if member in left or rows[member.name]["state"] == "BLOCKED"]:
+            self.cluster.command(cancel={"vms": staying})  # Or one might move while it is compared.
             self.wait(lambda: {name for name, row in self.cluster.vms().items() if row["state"] in OPEN})
+            self.wait(lambda: {member for member, hosts in self.places().items() if len(hosts) > 1})
         if self.itinerary.deletes_at_once or hosts == SOURCES:
             self.delete_all()
         self.tried = self.cluster.vms()

@@ -64,13 +64,12 @@ class Member(Guest):
             options["backing"] = self.chain_of(below) if len(below) else None
         return options
 
-    def convert(self, options: dict[str, Any], *flags: str) -> bytes:
+    def disk_bytes(self, disk: ElementTree.Element, *flags: str) -> bytes:
+        if not self.path_of(disk):
+            return b""
         copy = self.zoo.scratch(b"")
-        on(self.host, "qemu-img", "convert", "-U", *SECRET, *flags, "-O", "raw", image_name(options), copy)
+        on(self.host, "qemu-img", "convert", "-U", *SECRET, *flags, "-O", "raw", image_name(self.chain_of(disk)), copy)
         return take(copy)
-
-    def disk_bytes(self, disk: ElementTree.Element) -> bytes:
-        return self.convert(self.chain_of(disk)) if self.path_of(disk) else b""
 
     def snapshot_tree(self, name: str) -> ElementTree.Element:
         return ElementTree.fromstring(self.ask("snapshot-dumpxml", name))
@@ -83,7 +82,7 @@ class Member(Guest):
                 for disk in self.snapshot_tree(name).findall("domain/devices/disk"):
                     target = attributes(disk, "target")["dev"]
                     inside = name in self.internal and disk.get("device") == "disk"
-                    data = self.convert(self.chain_of(disk), *(["-l", "snapshot.name=" + name] if inside else []))
+                    data = self.disk_bytes(disk, *(["-l", "snapshot.name=" + name] if inside else []))
                     if digest(data) != contents[target]:
                         harms.append(f"{target} of snapshot {name} has other contents")
             except Fault as fault:
@@ -96,7 +95,7 @@ class Member(Guest):
         found = {attributes(tree, "memory").get("file", "") for tree in trees}
         disks = [disk for tree in trees for disk in tree.findall(".//devices/disk")]
         found |= {source.get("file", "") for disk in disks for source in disk.iter("source")}
-        for path in {self.path_of(disk) for disk in disks if attributes(disk, "driver")["type"] == "qcow2"} - {""}:
+        for path in {self.path_of(disk) for disk in disks if attributes(disk, "driver").get("type") == "qcow2"}:
             found.update(self.headers(path))
         return found - {""}
 
