@@ -19,16 +19,23 @@ record DomainMonitor(Libvirt libvirt, Domain domain) implements QemuCommands {
   private static final Set<String> NESTING = Set.of("query-block", "query-blockstats");
 
   /** A chain's images and filters, and the file beneath the last of them. */
-  static final int MOST_NODES = 23;
+  private static final int MOST_NODES = 23;
 
-  @Override
-  public JsonNode call(String command, Map<String, ?> arguments) throws IOException {
-    if (NESTING.contains(command) && new BlockGraph(this).depth() > MOST_NODES) {
+  /** It also comes before a call for which libvirt itself would send such a command. */
+  void requireShortChains() throws IOException {
+    if (new BlockGraph(this).depth() > MOST_NODES) {
       throw new Refused(
           "one of its disks has a backing chain of more than %d images, which libvirt cannot be"
                   .formatted(MOST_NODES - 1)
               + " asked about without losing control of the guest. Shorten the chain with `virsh"
               + " blockcommit` or `virsh blockpull`, or shut the guest down");
+    }
+  }
+
+  @Override
+  public JsonNode call(String command, Map<String, ?> arguments) throws IOException {
+    if (NESTING.contains(command)) {
+      requireShortChains();
     }
     String line =
         Json.MAPPER.writeValueAsString(Map.of("execute", command, "arguments", arguments));

@@ -4,8 +4,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -17,9 +15,7 @@ import java.util.Set;
 import org.w3c.dom.Element;
 import waves.agent.disk.Belonging;
 import waves.agent.disk.Folders;
-import waves.agent.qemu.StorageProbe;
 import waves.agent.storage.Disk;
-import waves.agent.storage.RealPath;
 import waves.agent.storage.Volume;
 
 /**
@@ -51,8 +47,7 @@ record Needs(Need.Host source, Domain domain, List<Belonging> carried) {
     if (offered.isEmpty()) {
       needs.addAll(ofNextBoot(definitions));
       needs.addAll(ofStayingImages(leftBehind));
-      needs.addAll(ofSnapshots());
-      needs.addAll(ofSharedFolders(definitions));
+      needs.addAll(ofAllDefinitions(definitions));
     }
     return needs.stream()
         .map(need ->
@@ -114,8 +109,7 @@ record Needs(Need.Host source, Domain domain, List<Belonging> carried) {
         .filter(Allotment::holdsAny)
         .ifPresent(needs::add);
     needs.addAll(known(definitions, true, movable));
-    needs.addAll(ofSnapshots());
-    needs.addAll(ofSharedFolders(definitions));
+    needs.addAll(ofAllDefinitions(definitions));
     return needs;
   }
 
@@ -150,32 +144,46 @@ record Needs(Need.Host source, Domain domain, List<Belonging> carried) {
     return DomainSnapshots.read(source.libvirt(), domain).parsed();
   }
 
-  private Set<Need> ofSnapshots() throws IOException {
-    return SnapshotNeeds.of(snapshots().stream().map(this::withoutCarried).toList(), source);
+  /** What no start of the guest at the destination would show to be amiss. */
+  private Set<Need> ofAllDefinitions(List<Element> definitions) throws IOException {
+    List<Element> records = snapshots().stream().map(this::withoutCarried).toList();
+    Set<Need> needs = new LinkedHashSet<>(SnapshotNeeds.of(records, source));
+    List<Element> all = new ArrayList<>(definitions);
+    records.forEach(record -> all.addAll(DomainSnapshots.definitionsOf(record)));
+    long version = LibvirtRelease.versionOf(source.libvirt());
+    for (Element definition : all) {
+      needs.addAll(ofSharedFolders(definition));
+      needs.addAll(LibvirtRelease.of(definition, version));
+    }
+    List<Element> unopened = new ArrayList<>(records);
+    unopened.add(definitions.getLast());
+    unopened.stream()
+        .flatMap(root -> FileReference.all(root).stream())
+        .map(FileReference::file)
+        .filter(file -> file.hasPath() && !file.readOnly() && SharedFiles.isFile(file.name()))
+        .map(Disk::name)
+        .distinct()
+        .filter(NoSuchFile::isAbsent)
+        .forEach(path -> needs.add(new NoSuchFile(path)));
+    return needs;
   }
 
   /**
    * The host's folders that it mounts, as over 9p or virtiofs. None is copied, and QEMU would start
-   * with any folder of that name. One that is absent here too has nothing to lose.
+   * with any folder of that name.
    */
-  private Set<Need> ofSharedFolders(List<Element> definitions) throws IOException {
-    List<Element> all = new ArrayList<>(definitions);
-    snapshots().forEach(record -> all.addAll(DomainSnapshots.definitionsOf(record)));
-    Set<Need> needs = new LinkedHashSet<>();
-    for (Element definition : all) {
-      for (Element mount : Xml.children(Xml.child(definition, "devices"), "filesystem")) {
-        String folder = Xml.attribute(mount, "source", "dir");
-        if (folder.startsWith("/") && !isAbsent(folder)) {
-          needs.add(SameVolume.of(Disk.file(folder, false), source));
-        }
+  private List<Need> ofSharedFolders(Element definition) throws IOException {
+    List<Need> needs = new ArrayList<>();
+    for (Element mount : Xml.children(Xml.child(definition, "devices"), "filesystem")) {
+      String folder = Xml.attribute(mount, "source", "dir");
+      if (folder.startsWith("/")) {
+        needs.add(
+            NoSuchFile.isAbsent(folder)
+                ? new NoSuchFile(folder)
+                : SameVolume.of(Disk.file(folder, false), source));
       }
     }
     return needs;
-  }
-
-  private static boolean isAbsent(String folder) {
-    Path path = RealPath.parse(folder);
-    return StorageProbe.answers(path) && Files.notExists(path);
   }
 
   /** What only its snapshots name, or only the headers of the images that go with it. */

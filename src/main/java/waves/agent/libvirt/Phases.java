@@ -50,6 +50,9 @@ record Phases(Libvirt libvirt) {
   }
 
   private Begun begin(Domain domain, int flags, String offered) throws IOException {
+    if ((flags & OFFLINE) == 0) {
+      new DomainMonitor(libvirt, domain).requireShortChains();
+    }
     Map<String, String> given = offered.isEmpty() ? Map.of() : Map.of("destination_xml", offered);
     XdrReader reply = libvirt.call(Procedure.BEGIN, on(domain).parameters(given).integer(flags));
     return new Begun(reply.opaque(), reply.string());

@@ -90,10 +90,17 @@ public final class BlockGraph {
             .toList();
   }
 
-  /** How many nodes the longest chain has, down to the file of its last image. */
+  /**
+   * How many nodes the longest chain has, down to the file of its last image. The agent's own nodes
+   * lie above a chain, and have no device.
+   */
   public int depth() {
     Map<String, Integer> known = new HashMap<>();
-    return nodes.stream().mapToInt(node -> depthOf(node, known)).max().orElse(0);
+    return nodes.stream()
+        .filter(node -> !node.startsWith("waves-"))
+        .mapToInt(node -> depthOf(node, known))
+        .max()
+        .orElse(0);
   }
 
   private int depthOf(String node, Map<String, Integer> known) {

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -590,6 +591,84 @@ final class LibvirtFitIT {
     }
   }
 
+  /** Both hosts see one file, so it grows between the source's look and the destination's. */
+  @Test
+  void aSnapshotCanBeRevertedToOnAHostWhoseRomIsLarger() throws IOException {
+    Path rom = Files.write(root.resolve("old.rom"), new byte[200 << 10]);
+    String card = "<interface type='user'><model type='e1000'/><rom file='%s'/></interface>";
+    boot("reverter", DEVICES, card.formatted(rom) + DISK.formatted("qcow2", qcow2("states"), ""));
+    virsh("a", "snapshot-create-as", "reverter", "before");
+    byte[] description = handshake(source).describe("reverter");
+    Files.write(rom, new byte[300 << 10]);
+    move("reverter", description, source, destination);
+    virsh("b", "snapshot-create-as", "reverter", "after");
+    for (String snapshot : List.of("after", "before")) {
+      virsh("b", "snapshot-revert", "reverter", snapshot);
+      assertThat(destination.guest("reverter").orElseThrow().state())
+          .isEqualTo(Guest.State.RUNNING);
+    }
+    virsh("b", "destroy", "reverter");
+    virsh("b", "undefine", "reverter", "--snapshots-metadata");
+  }
+
+  @Test
+  void aSharedFolderMustBeTheSameFolder() throws IOException {
+    Path name = root.resolve("exports");
+    Files.createSymbolicLink(name, Files.createDirectory(root.resolve("own-exports")));
+    String mount =
+        "<filesystem accessmode='mapped'><source dir='%s'/><target dir='data'/></filesystem>";
+    define("mounter", mount.formatted(name) + DEVICES);
+    List<String> terms =
+        terms("mounter").stream().filter(need -> need.contains("SameVolume")).toList();
+    assertThat(objections(terms)).isEmpty();
+    Files.delete(name);
+    Files.createSymbolicLink(name, Files.createDirectory(root.resolve("other-exports")));
+    assertThat(objections(terms)).singleElement().asString().contains("exports is another");
+    virsh("a", "undefine", "mounter");
+  }
+
+  @Test
+  void aDiskThatIsGoneAtItsSourceMayNotBeAnothersAtTheDestination() throws IOException {
+    boot("forgetful", DEVICES, DEVICES);
+    virsh("a", "attach-disk", "forgetful", image("gone").toString(), "vda", "--config");
+    Files.delete(root.resolve("gone"));
+    List<String> terms = terms("forgetful");
+    assertThat(objections(terms)).isEmpty();
+    image("gone");
+    assertThat(objections(terms)).singleElement().asString().contains("is gone at its source");
+  }
+
+  @Test
+  void aGuestWithAChainTooLongForLibvirtIsListedAndLeftInItsControl() throws IOException {
+    boot("nightly", DEVICES, DISK.formatted("qcow2", qcow2("nights"), ""));
+    for (int night = 1; night < 27; night++) {
+      virsh("a", "snapshot-create-as", "nightly", "n" + night, "--disk-only", "--no-metadata");
+    }
+    assertThat(source.guests())
+        .filteredOn(guest -> guest.vm().equals("nightly"))
+        .singleElement()
+        .satisfies(guest -> assertThat(guest.obstacle()).contains("Shorten the chain"));
+    virsh("a", "suspend", "nightly");
+    virsh("a", "destroy", "nightly");
+    virsh("a", "undefine", "nightly");
+  }
+
+  private Path qcow2(String name) throws IOException {
+    Programs.run(List.of("qemu-img", "create", "-fqcow2", root.resolve(name).toString(), "1M"));
+    return root.resolve(name);
+  }
+
+  private void define(String vm, String devices) throws IOException {
+    try (Libvirt libvirt = hosts.daemon("a").connect()) {
+      var _ = libvirt.define(xml(vm).replace(DEVICES, devices));
+    }
+  }
+
+  private void virsh(String host, String... words) throws IOException {
+    String uri = "qemu+unix:///session?socket=" + LibvirtHosts.uri(root, host).getPath();
+    Programs.run(Stream.concat(Stream.of("virsh", "-c", uri), Stream.of(words)).toList());
+  }
+
   @Test
   void aFirmwareOfAnotherSizeIsNamed() throws IOException {
     Path firmware = Files.copy(root.resolve("guest-0"), root.resolve("firmware"));
@@ -604,7 +683,12 @@ final class LibvirtFitIT {
   }
 
   private void move(String vm, Hypervisor from, Hypervisor to) throws IOException {
-    handshake(from).accept(vm, handshake(to).prepare(vm, ++attempt, handshake(from).describe(vm)));
+    move(vm, handshake(from).describe(vm), from, to);
+  }
+
+  private void move(String vm, byte[] description, Hypervisor from, Hypervisor to)
+      throws IOException {
+    handshake(from).accept(vm, handshake(to).prepare(vm, ++attempt, description));
     var in = to.startReceiving(vm, attempt, MEMORY_BYTES);
     var out = from.startSending(vm, attempt);
     from.stopAndFinish(vm);

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -205,6 +206,28 @@ final class QemuOwnershipIT extends OrdinaryQemus {
   @Test
   void aGuestThatArrivedOnSeveralChannelsIsNotLeftWithMultifdOn() throws IOException {
     boot(PLAIN, 64 * MIB);
+    moveOnTwoChannels();
+    assertThat(monitor("b", "query-migrate-capabilities", Map.of()))
+        .noneMatch(QemuOwnershipIT::isMultifdOn);
+  }
+
+  @Test
+  void anEmptyPageKeepsNothingOfItsDestinationsMemoryFileOnSeveralChannels() throws IOException {
+    var old = new byte[64 * (int) MIB];
+    Arrays.fill(old, (byte) 1);
+    Path file = Files.write(root.resolve("b.ram"), old);
+    for (String host : List.of("a", "b")) {
+      Files.writeString(
+          root.resolve(host + ".late"),
+          "-object memory-backend-file,id=ram,size=64M,share=on,mem-path=%s/%s.ram -machine memory-backend=ram"
+              .formatted(root, host));
+    }
+    boot(PLAIN, 64 * MIB);
+    moveOnTwoChannels();
+    assertThat(Files.readAllBytes(file)[32 * (int) MIB]).isZero();
+  }
+
+  private void moveOnTwoChannels() throws IOException {
     var offer = handshake(source).describe(VM, 1);
     handshake(source).accept(VM, handshake(destination).prepare(VM, 1, offer));
     WritableByteChannel in = destination.startReceiving(VM, 1, 64 * MIB);
@@ -220,8 +243,6 @@ final class QemuOwnershipIT extends OrdinaryQemus {
     destination.awaitFullState(VM);
     destination.resume(VM, 1);
     destination.settle(VM, 1, Ending.ARRIVED);
-    assertThat(monitor("b", "query-migrate-capabilities", Map.of()))
-        .noneMatch(QemuOwnershipIT::isMultifdOn);
   }
 
   static boolean isMultifdOn(JsonNode capability) {
