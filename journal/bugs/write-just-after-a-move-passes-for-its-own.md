@@ -17,8 +17,13 @@ the busy ones too, but would overwrite what the rule is there to keep.
 
 **Cost.** A destination whose agent dies in mid-write of an attempt copies that disk again, beside the kept one. A seed that no attempt has lent has no guest's name, and goes on as before.
 
-**Left.** An agent that lives, and whose stream is writing, still takes any write in a stall of under 30 s for its own, and one within 5 s of its last for the store's correction of that time.
-A shorter limit would cost a busy disk its seed at each stall of its store. The cure may be to give a copy the guest's name only while QEMU opens it, and again in the pause, so that
-a `cp` makes a file of its own. That adds a sync of the folder to each pause, and was not tried.
+**Second fix.** An agent that lives still took any write in a stall of under 30 s for its own, and one within 5 s of its last. But its stream writes a copy under the hidden name, and inotify reports a write
+to the folder of the name by which the file was opened. So the agent watches the guest's name (`NameWatch`). A write under it stops the stream at once, and the file keeps that name.
+The price is an event for each write of the other guests in that folder, while an attempt lasts.
 
-**Tests.** `DiskIdentityIT.aDestinationKeepsCopiesThatSomebodyMayHaveWrittenInAGap` and the two after it, and `SeedingTest.anImageThatItsAgentKeepsIsDeletedOnlyByName`.
+Giving the copy the guest's name only while QEMU opens it was weighed again, and not built. QEMU opens the name a second time when it takes the disk over, NFS renames a file that is unlinked while it is open,
+and AppArmor judges an open file by its present name. None of that could be tried here.
+
+**Left.** The kernel reports only this host's writes. A write from another host of a store, or to an RBD image or a device, still passes for the stream's own in those two windows.
+
+**Tests.** `OwnWritesTest.aWriteUnderTheGuestsNameIsNeverTheStreamsOwn`. `andNorIsOneFromAnotherHost` is expected to fail. For the first fix, `DiskIdentityIT.aDestinationKeepsCopiesThatSomebodyMayHaveWrittenInAGap` and the two after it, and `SeedingTest.anImageThatItsAgentKeepsIsDeletedOnlyByName`.

@@ -96,7 +96,10 @@ final class DiskReceiver implements Inflow {
     this.folders = folders;
     this.readOnly = readOnly;
     own =
-        new OwnWrites(seed.lentTo() == 0 ? List.of() : seed.copies(folders), Ticker.systemTicker());
+        new OwnWrites(
+            seed.lentTo() == 0 ? List.of() : seed.copies(folders),
+            seed.places(),
+            Ticker.systemTicker());
     List<Integer> clones = seed.clones(folders);
     var started = new CompletableFuture<Boolean>();
     Workers.start(

@@ -2,6 +2,7 @@ package waves.agent.disk;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,7 +55,7 @@ record IdleFile(StoredDrive drive, Belonging file, GuestDisk disk, @Nullable Qco
           ProvedKinds.allow(traitsOf(drive, images), Copying.FLAT_IDLE)
               && !(keepsChains && images.size() > 1)
               && standsAlone(drive, file, files);
-      found.add(of(drive, file, images, flattens, known));
+      found.add(of(drive, file, images, flattens, known).withChain(files));
     }
     return found;
   }
@@ -77,6 +78,24 @@ record IdleFile(StoredDrive drive, Belonging file, GuestDisk disk, @Nullable Qco
     boolean isQcow2 = file.format().equals("qcow2");
     return new IdleFile(
         drive, file, disk.build(), isQcow2 ? Drive.optionsOf(images.getFirst()) : null);
+  }
+
+  /** The leader counts a flattened disk's backing images among the files that leave its store. */
+  private IdleFile withChain(List<Belonging> files) {
+    String store = file.store();
+    GuestDisk.Builder listed = disk.toBuilder();
+    GuestDisk.Builder above = listed;
+    for (StoredDrive.Image image : Iterables.skip(drive.chain(), 1)) {
+      if (store.isEmpty()
+          || !isFlattened()
+          || files.stream()
+              .noneMatch(
+                  lower -> lower.isNamed(image.file().name()) && lower.store().equals(store))) {
+        break;
+      }
+      above = above.getBackingBuilder().setFormat(image.format());
+    }
+    return new IdleFile(drive, file, listed.build(), qcow2);
   }
 
   /** What {@code qemu-img info} says of an image, or nothing if it is no file that can be read. */

@@ -9,6 +9,8 @@ import waves.agent.qemu.StorageProbe;
 import waves.agent.storage.DeviceSettings;
 import waves.agent.storage.Disk;
 import waves.agent.storage.RealPath;
+import waves.control.guests.ImageUses;
+import waves.control.proto.GuestDisk;
 
 /**
  * Recognises one image under all its names. Two names that share any key are the same image.
@@ -18,6 +20,8 @@ import waves.agent.storage.RealPath;
  * @param ofData shared by all that reach its bytes, as hard links and second device nodes do too
  */
 record ImageKeys(List<String> ofName, List<String> ofData) {
+  private static final String FILE = "file\0";
+  private static final String DEVICE = "device\0";
   private static final int FILE_TYPE = 0170000;
   private static final int BLOCK_DEVICE = 0060000;
 
@@ -56,6 +60,25 @@ record ImageKeys(List<String> ofName, List<String> ofData) {
         : new ImageKeys(names, names);
   }
 
+  /**
+   * The {@linkplain GuestDisk#getImageKeysList keys} by which the leader compares guests' disks.
+   */
+  static List<Long> forListing(String store, String image, Folders folders) throws IOException {
+    if (!image.startsWith("/") || !StorageProbe.answers(RealPath.parse(image))) {
+      return List.of();
+    }
+    List<String> keys = new ArrayList<>();
+    of(image).ofData.stream()
+        .filter(key -> key.startsWith(FILE) || key.startsWith(DEVICE))
+        .forEach(key -> keys.add(folders.host() + "\0" + key));
+    if (!store.isEmpty()
+        && folders.images(store, image) instanceof FileImages files
+        && files.holds(image)) {
+      keys.add(inStore(store, files.nameOf(files.linkTarget(image).orElse(image))));
+    }
+    return keys.stream().map(ImageUses::keyOf).toList();
+  }
+
   private static String inStore(String store, String name) {
     return "store\0" + store + "\0" + name;
   }
@@ -80,9 +103,9 @@ record ImageKeys(List<String> ofName, List<String> ofData) {
         names.add("entry\0" + Files.getAttribute(folder, "fileKey") + real.getFileName());
       }
       if (((int) Files.getAttribute(real, "unix:mode") & FILE_TYPE) == BLOCK_DEVICE) {
-        names.add("device\0" + Files.getAttribute(real, "unix:rdev"));
+        names.add(DEVICE + Files.getAttribute(real, "unix:rdev"));
       }
-      data.add("file\0" + Files.getAttribute(real, "fileKey"));
+      data.add(FILE + Files.getAttribute(real, "fileKey"));
     } catch (IOException absentOrHidden) {
       // Its paths are all that there is to go by.
     }

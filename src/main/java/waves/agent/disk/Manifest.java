@@ -186,6 +186,7 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps, Map<String, Str
         }
       }
       disk.setReadOnlyFiles(its.size())
+          .addAllImageKeys(ImageKeys.forListing(disk.getStore(), disk.getPath(), folders))
           .setMayBeRenamed(
               renamable && (disk.getAsFile() || folders.storeOf(disk.getPath()).isPresent()));
       loaded.add(new Part(disk.build(), part.drive, part.file, part.idleFile, its));

@@ -13,11 +13,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a stream's writes to its copies from anybody else's. Lent copies have their guest's names,
  * and their stream may stand still for hours, in which an operator can copy the disks by hand.
+ *
+ * <p>The stream writes a copy under its hidden name. So a write under the guest's name is surely
+ * somebody else's, and a {@link NameWatch} sees it if it is made on this host. The copies' times
+ * show the rest, but only once the stream rests.
  */
 final class OwnWrites implements Closeable {
   /** A shorter gap in the pulse is a stall of the host or its store, in which nobody steps in. */
@@ -29,6 +34,8 @@ final class OwnWrites implements Closeable {
   private record Beat(long nanos, FileTime time) {}
 
   private final List<LentCopy> copies;
+  private final Map<Path, LentCopy> byName = new HashMap<>();
+  private final NameWatch names;
   private final Ticker clock;
   private final List<Path> pulses = new ArrayList<>();
   private final Pulse pulse = new Pulse();
@@ -40,8 +47,13 @@ final class OwnWrites implements Closeable {
   private boolean disowned;
   private long claims;
 
-  /** {@code copies} are those that are lent. */
-  OwnWrites(List<LentCopy> copies, Ticker clock) throws IOException {
+  /** {@code copies} are those that are lent, and {@code places} the guest's names for them. */
+  OwnWrites(List<LentCopy> copies, List<String> places, Ticker clock) throws IOException {
+    for (int i = 0; i < copies.size(); i++) {
+      if (copies.get(i).store() instanceof FileImages) {
+        byName.put(Path.of(places.get(i)), copies.get(i));
+      }
+    }
     this.copies = copies;
     this.clock = clock;
     for (LentCopy copy : copies) {
@@ -49,6 +61,7 @@ final class OwnWrites implements Closeable {
       pulses.add(file);
       beats.put(file, new Beat(clock.read(), Files.getLastModifiedTime(file)));
     }
+    names = new NameWatch(byName.keySet());
     pulse.start(pulses, this::mayTouch);
   }
 
@@ -68,6 +81,14 @@ final class OwnWrites implements Closeable {
    * else has written, and a missing one that the write may be the stream's own, which landed late.
    */
   private boolean areOwn() throws IOException {
+    Set<Path> foreign = names.written();
+    for (Path name : foreign) {
+      disowned = true;
+      Files.setLastModifiedTime(requireNonNull(byName.get(name)).pulse(), NEVER);
+    }
+    if (!foreign.isEmpty()) {
+      return false;
+    }
     for (int i = 0; i < pulses.size(); i++) {
       Path file = pulses.get(i);
       Beat beat = requireNonNull(beats.get(file));
@@ -141,5 +162,6 @@ final class OwnWrites implements Closeable {
   @Override
   public void close() {
     pulse.close();
+    names.close();
   }
 }

@@ -169,7 +169,9 @@ final class ReadOnlyReceiver implements Closeable {
       }
       String format = file.offer.getFormat();
       boolean isHidden = isEntry(path, pooled(file, "")) || isEntry(path, pooled(file, PARTIAL));
-      return (isHidden ? host.digests.ofHidden(path, format) : host.digests.of(path, format))
+      return (isHidden
+              ? host.digests.ofHidden(path, format)
+              : host.digests.ofTemplate(path, format))
           .equals(file.offer.getDigest());
     } catch (AccessDeniedException closed) {
       return false;
@@ -352,6 +354,7 @@ final class ReadOnlyReceiver implements Closeable {
         Qcow2Header.rebase(copy, place, backing);
         copy.flush();
       }
+      host.digests.noteHidden(FileStamp.of(link), file.offer.getFormat(), file.offer.getDigest());
     }
     Subfolders.make(requireNonNull(place.getParent()));
     try {

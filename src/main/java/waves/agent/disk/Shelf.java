@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Strings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -25,6 +26,7 @@ import waves.agent.disk.ImageStore.Status;
 import waves.agent.disk.ImageUsage.Judge;
 import waves.agent.disk.ImageUsage.Subject;
 import waves.agent.hypervisor.DiskMoves.Known;
+import waves.agent.storage.OpenWriters;
 import waves.control.guests.ImageUses;
 import waves.control.proto.DeleteDisks;
 import waves.control.proto.ImageUse;
@@ -50,6 +52,7 @@ record Shelf(Folders folders) {
    * @param mostBytes that it can take, which for a sparse image is far less than its length
    * @param writtenEpochNs when it was last written before it was set aside, or 0 if that is unknown
    * @param kept see {@link SetAside#getKept}
+   * @param heldBecause see {@link SetAside#getHeldBecause}
    * @param waiting its guest has left, and it keeps its name until it is known to be free
    */
   record Entry(
@@ -62,14 +65,31 @@ record Shelf(Folders folders) {
       long mostBytes,
       long writtenEpochNs,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean kept,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean waiting) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean waiting,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable String heldBecause) {
     private Entry writtenAt(long epochNs) {
-      return new Entry(vm, attempt, store, from, inode, to, mostBytes, epochNs, kept, waiting);
+      return new Entry(
+          vm, attempt, store, from, inode, to, mostBytes, epochNs, kept, waiting, heldBecause);
     }
 
     private Entry waitingIf(boolean unknown) {
       return new Entry(
-          vm, attempt, store, from, inode, to, mostBytes, writtenEpochNs, kept, unknown);
+          vm,
+          attempt,
+          store,
+          from,
+          inode,
+          to,
+          mostBytes,
+          writtenEpochNs,
+          kept,
+          unknown,
+          heldBecause);
+    }
+
+    private Entry held(String why) {
+      return new Entry(
+          vm, attempt, store, from, inode, to, mostBytes, writtenEpochNs, kept, waiting, why);
     }
 
     /** The definitions that its own VM has left behind name it too, and do not count. */
@@ -101,7 +121,8 @@ record Shelf(Folders folders) {
           mostBytes,
           writtenEpochNs,
           kept || doubtful,
-          waiting);
+          waiting,
+          heldBecause);
     }
 
     private boolean isMeantBy(DeleteDisks order, Status aside) {
@@ -143,7 +164,8 @@ record Shelf(Folders folders) {
             mostBytes,
             now.writtenEpochNs(),
             false,
-            false));
+            false,
+            null));
     if (folders.images(store, image).linkTarget(image).orElse(null) instanceof String target) {
       try {
         expect(vm, attempt, TARGETS + index, store, target, mostBytes);
@@ -394,19 +416,15 @@ record Shelf(Folders folders) {
     ImageUse aside = uses.getOrDefault(entry.aside(), unjudged);
     ImageUse original =
         hasVacatedName(entry) ? uses.getOrDefault(entry.original(), unjudged) : ImageUses.FREE;
-    if (ImageUses.isUsed(aside) || images.isOpen(image)) {
+    if (ImageUses.isUsed(aside) || images.isOpen(image) || isOpenWithoutLock(images, image)) {
       Files.deleteIfExists(images.pulseOf(image));
       LOG.warn("kept an image that a guest names, as no longer set aside image={}", image);
     } else if (ImageUses.isUsed(original)) {
-      Folders.save(note, entry.keptIf(true));
-      LOG.warn(
-          "kept an image that a guest misses; move it back image={} to={} cause=\"{}\"",
-          image,
-          entry.from,
-          original.getReason());
+      String why = "%s as %s; move it back there".formatted(original.getReason(), entry.from);
+      noteHeld(entry, entry.keptIf(true).held(why), note);
       return false;
     } else if (ImageUses.both(aside, original) instanceof ImageUse use && !ImageUses.isFree(use)) {
-      LOG.warn("not yet deleted image={} cause=\"{}\"", image, use.getReason());
+      noteHeld(entry, entry.held(use.getReason()), note);
       return false;
     } else {
       Files.deleteIfExists(images.pulseOf(image));
@@ -414,6 +432,21 @@ record Shelf(Folders folders) {
       LOG.info("deleted vm={} attempt={} image={}", entry.vm, entry.attempt, image);
     }
     return true;
+  }
+
+  /** Only QEMU's programs lock what they open. */
+  private static boolean isOpenWithoutLock(ImageStore images, String image) throws IOException {
+    return images instanceof FileImages && OpenWriters.find().of(Path.of(image)).isPresent();
+  }
+
+  /** A forgotten seed has a note of another kind. */
+  private static void noteHeld(Entry was, Entry now, Path note) throws IOException {
+    if (!now.equals(was)) {
+      LOG.warn("not deleted image={} cause=\"{}\"", now.to, now.heldBecause);
+      if (!now.from.isEmpty()) {
+        Folders.save(note, now);
+      }
+    }
   }
 
   List<SetAside> list(String store, Known known) throws IOException {
@@ -431,6 +464,7 @@ record Shelf(Folders folders) {
                 .setBytes(Math.min(entry.mostBytes, aside.lengthBytes()))
                 .setStore(store)
                 .setKept(entry.kept)
+                .setHeldBecause(Strings.nullToEmpty(entry.heldBecause))
                 .setWrittenEpochNs(aside.writtenEpochNs())
                 .build());
       }
@@ -469,7 +503,8 @@ record Shelf(Folders folders) {
         copy.sizeBytes(),
         0,
         false,
-        false);
+        false,
+        null);
   }
 
   /** It reads no other store, since any may hang. */

@@ -180,7 +180,13 @@ public final class OpenImages {
       disproved.put(image, file);
     }
     boolean shownOpen = proof == Verdict.SAME_FILE;
-    if (!shownOpen && (open.isPresent() || !isDevice)) {
+    if (isDevice && open.isEmpty() && !isVouched.test(image.path)) {
+      return Optional.of(
+          ("the agent cannot see whether %s is still the device that its QEMU opened. Give the"
+               + " agent CAP_SYS_PTRACE, or if that name never leads to another device, add"
+               + " \"&same=%1$s\" to its --hypervisor")
+              .formatted(image.path));
+    } else if (!shownOpen && (open.isPresent() || !isDevice)) {
       FileLocks locks = open.isPresent() ? new FileLocks(Set.of()) : FileLocks.read();
       Predicate<File> isOpen =
           one -> open.map(all -> all.contains(one.key)).orElse(locks.has(one.inLockTable));

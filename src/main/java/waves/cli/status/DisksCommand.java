@@ -63,7 +63,9 @@ public final class DisksCommand extends SteeringCommand {
   }
 
   private static String remark(DiskStatus.SetAsideImage image) {
-    if (image.deleting()) {
+    if (image.heldBecause() instanceof String why) {
+      return " (%s: %s)".formatted(image.deleting() ? "waits to be deleted" : "kept", why);
+    } else if (image.deleting()) {
       return " (being deleted)";
     }
     return image.kept()

@@ -80,7 +80,12 @@ final class DiskCensus {
         .forEach(disk ->
             byName.put(
                 disk.getName(),
-                disk.toBuilder().clearPath().clearPathInFolder().clearFormat().build()));
+                disk.toBuilder()
+                    .clearPath()
+                    .clearPathInFolder()
+                    .clearImageKeys()
+                    .clearFormat()
+                    .build()));
     return List.copyOf(byName.values());
   }
 
@@ -100,6 +105,10 @@ final class DiskCensus {
     }
   }
 
+  private static SetAside identity(SetAside image) {
+    return image.toBuilder().clearHeldBecause().build();
+  }
+
   /** Applies the parts that only a current record has, after the guests that it has found. */
   static void apply(Ledger ledger, Reconcile record) {
     String host = record.getHost();
@@ -109,7 +118,9 @@ final class DiskCensus {
       HostSetAside before = ledger.transfers().setAsideOn(host);
       List<SetAside> images = record.getSetAside().getImagesList();
       HostSetAside.Builder next = HostSetAside.newBuilder().setHost(host).addAllImages(images);
-      images.stream().filter(before.getToDeleteList()::contains).forEach(next::addToDelete);
+      Set<SetAside> ordered =
+          before.getToDeleteList().stream().map(DiskCensus::identity).collect(toSet());
+      images.stream().filter(image -> ordered.contains(identity(image))).forEach(next::addToDelete);
       ledger.transfers().put(next.build());
       if (images.size() < before.getImagesCount()) {
         ledger.revise();

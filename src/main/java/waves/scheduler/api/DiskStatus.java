@@ -90,9 +90,17 @@ public record DiskStatus(
    * @param deleting a command has said to delete it, and its host has yet to
    * @param kept it is an image or a definition that somebody may have used while its agent was
    *     away, so only a command that names its VM deletes it
+   * @param heldBecause why its host did not delete it when last told to: a guest needs it, or
+   *     nobody can tell yet
    */
   public record SetAsideImage(
-      String vm, String host, String path, long bytes, boolean deleting, boolean kept) {}
+      String vm,
+      String host,
+      String path,
+      long bytes,
+      boolean deleting,
+      boolean kept,
+      @Nullable String heldBecause) {}
 
   /**
    * The indexes by which memory is sent as references.

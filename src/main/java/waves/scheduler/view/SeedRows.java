@@ -148,7 +148,8 @@ final class SeedRows {
                             image.getPath(),
                             image.getBytes(),
                             host.getToDeleteList().contains(image),
-                            image.getKept())))
+                            image.getKept(),
+                            Strings.emptyToNull(image.getHeldBecause()))))
             .toList();
     return new DiskStatus(
         VmRows.orNull(facts.preparingSinceEpochMs()),

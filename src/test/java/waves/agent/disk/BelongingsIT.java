@@ -33,6 +33,7 @@ import waves.control.proto.CopyState;
 import waves.control.proto.DiskCopy;
 import waves.control.proto.GuestDisk;
 import waves.control.proto.OfferedDisk;
+import waves.control.proto.OfferedFile;
 import waves.control.proto.Transfer;
 import waves.control.proto.TransferReport.Stage;
 
@@ -185,12 +186,7 @@ class BelongingsIT {
     pair.copy(2);
     OfferedDisk.Builder clone = OfferedDisk.newBuilder().setPathInFolder("clone");
     clone.getDiskBuilder().setFormat("raw").setSizeBytes(FILE_BYTES);
-    clone.addReadOnlyFiles(
-        belonging(base, "raw", true, "")
-            .offer()
-            .setPathInFolder("base")
-            .setLengthBytes(FILE_BYTES)
-            .setDigest(new FileDigests().of(base, "raw")));
+    clone.addReadOnlyFiles(offerOf(base));
     Transfer.Builder transfer = pair.transfer.toBuilder().setId(3).setVm("clone").clearDisks();
     transfer.addDisksBuilder();
     List<CopyState> states = new ArrayList<>();
@@ -202,6 +198,38 @@ class BelongingsIT {
     receiver.closedAt.join();
     assertThat(folder.resolve("b/base")).hasSameBinaryContentAs(base);
     assertThat(states.getFirst().getFilesList()).singleElement().matches(file -> !file.getHeld());
+  }
+
+  /** That store is being emptied, and the destination's agent was not told of it. */
+  @Test
+  void aFileOfAStoreIsCopiedThoughTheDestinationSeesTheOriginal() throws IOException {
+    Path iso = file("install.iso");
+    OfferedDisk.Builder offered = OfferedDisk.newBuilder();
+    offered.addReadOnlyFiles(offerOf(iso));
+    Folders folders = pair.destination.folders;
+    var host =
+        new ReadOnlyReceiver.Host(
+            folders,
+            new FileDigests(),
+            new ImageUsers(Map.of(), folders),
+            new Templates(folders, new ImageUsage(folders, Map::of)),
+            _ -> true,
+            0);
+    for (String fromStore : List.of("", "old")) {
+      Transfer.Builder transfer = pair.transfer.toBuilder();
+      transfer.getDisksBuilder(0).setFromStore(fromStore);
+      try (var receiver = new ReadOnlyReceiver(transfer.build(), List.of(offered.build()), host)) {
+        assertThat(receiver.states().getFirst().getHeld()).isEqualTo(fromStore.isEmpty());
+      }
+    }
+  }
+
+  private static OfferedFile.Builder offerOf(Path file) throws IOException {
+    return belonging(file, "raw", true, "")
+        .offer()
+        .setPathInFolder(String.valueOf(file.getFileName()))
+        .setLengthBytes(FILE_BYTES)
+        .setDigest(new FileDigests().of(file, "raw"));
   }
 
   @Test

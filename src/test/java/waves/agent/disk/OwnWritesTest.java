@@ -17,6 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import waves.KnownBug;
 
 final class OwnWritesTest {
   private final AtomicLong nanos = new AtomicLong();
@@ -33,6 +34,7 @@ final class OwnWritesTest {
     own =
         new OwnWrites(
             List.of(copy),
+            List.of(Files.createLink(folder.resolve("name"), Path.of(copy.image())).toString()),
             new Ticker() {
               @Override
               public long read() {
@@ -60,6 +62,29 @@ final class OwnWritesTest {
   @Test
   void aWriteThatAShortStallHeldUpIsTheStreamsOwn() throws IOException {
     assertThat(claimsAfterAWriteInAGapOf(Duration.ofSeconds(8))).isTrue();
+  }
+
+  @Test
+  void aWriteUnderTheGuestsNameIsNeverTheStreamsOwn() throws IOException {
+    Path name = Path.of(copy.image()).resolveSibling("name");
+    Files.writeString(Path.of(copy.image()), "the stream's");
+    Files.setOwner(name, Files.getOwner(name));
+    Files.writeString(name.resolveSibling("neighbour"), "another guest's");
+    assertThat(own.claim()).isTrue();
+    synchronized (own) {
+      Files.writeString(name, "copied by hand");
+      assertThat(own.claim()).isFalse();
+    }
+    assertThat(copy.wasWrittenByOthers()).isTrue();
+  }
+
+  /** The kernel reports neither another host's write, nor one through a third name. */
+  @Test
+  @KnownBug(value = "write-just-after-a-move-passes-for-its-own", failsWith = "the stream's claim")
+  void andNorIsOneFromAnotherHost() throws IOException {
+    Path image = Path.of(copy.image());
+    Files.writeString(Files.createLink(image.resolveSibling("elsewhere"), image), "copied by hand");
+    assertThat(own.claim()).as("the stream's claim").isFalse();
   }
 
   @Test

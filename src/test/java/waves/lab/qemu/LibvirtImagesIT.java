@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
+import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorDriver;
 import waves.agent.hypervisor.SharedImages;
@@ -134,6 +135,15 @@ class LibvirtImagesIT {
     virsh("undefine", vm);
     assertThat(use.getVerdict()).isEqualTo(Verdict.UNKNOWN);
     assertThat(use.getReason()).contains(vm, damaged.toString());
+  }
+
+  /** The leader would otherwise expect the base to stay on the store. */
+  @Test
+  void aShutOffDiskOnAStoreIsListedWithItsChain() throws IOException {
+    define(fileDisk("qcow2", overlay("qcow2", base, "raw")));
+    assertThat(agent.capability(DiskMoves.class).orElseThrow().movableDisks(vm))
+        .singleElement()
+        .matches(disk -> disk.getBacking().getFormat().equals("raw"));
   }
 
   private void assertUsed() throws IOException {

@@ -68,6 +68,7 @@ public final class AgentRegistry {
 
   public final FlowSummaries flows = new FlowSummaries();
   private final Definers definers;
+  private final SharedDisks sharedDisks = new SharedDisks();
   private final Ledger ledger;
   private final SubmittedEntries outbox;
   private final SchedulerEffects effects;
@@ -357,6 +358,7 @@ public final class AgentRegistry {
         && (known == null || listing.getSeq() > known.getSeq())) {
       session.sent = listing;
       Set<String> rivals = definers.listed(host, listing);
+      sharedDisks.listed(host, listing).stream().map(this::session).forEach(this::check);
       Listing read = asInService(host, listing);
       session.listing = read;
       rivals.stream().map(this::session).forEach(this::check);
@@ -527,17 +529,23 @@ public final class AgentRegistry {
 
   /** The listing with each paused or shut-off guest that is the VM itself as {@code RUNNING}. */
   private Listing asInService(String host, Listing sent) {
-    return new ShutOffDefinitions(ledger)
-        .asInService(
-            host,
-            PausedGuests.asInService(
-                UnprovedKinds.withheld(host, sent), vm -> isElsewhere(vm, host)),
-            definers::of);
+    Listing read =
+        new ShutOffDefinitions(ledger)
+            .asInService(
+                host,
+                PausedGuests.asInService(
+                    UnprovedKinds.withheld(host, sent), vm -> isElsewhere(vm, host)),
+                definers::of);
+    return sharedDisks.marked(host, read);
   }
 
-  /** Which definitions are VMs depends on the ledger and on other hosts, so it is decided anew. */
+  /**
+   * Which definitions are VMs, and which disks have a second user, depends on the ledger and on
+   * other hosts. So it is decided anew.
+   */
   private void readAgain(Session session) {
-    if (session.listing != null && session.sent.getShutOffGuestsCount() > 0) {
+    if (session.listing != null
+        && (session.sent.getShutOffGuestsCount() > 0 || sharedDisks.concerns(session.host))) {
       Listing read = asInService(session.host, session.sent);
       if (!read.equals(session.listing)) {
         session.listing = read;

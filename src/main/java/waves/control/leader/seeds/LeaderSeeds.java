@@ -1,5 +1,6 @@
 package waves.control.leader.seeds;
 
+import com.google.common.collect.Iterables;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -23,6 +24,7 @@ import waves.control.proto.Assignments;
 import waves.control.proto.DeleteDisks;
 import waves.control.proto.Entry;
 import waves.control.proto.HostSetAside;
+import waves.control.proto.Listing;
 import waves.control.proto.Report;
 import waves.control.proto.Seeding;
 import waves.control.proto.SetAside;
@@ -201,7 +203,8 @@ public final class LeaderSeeds {
       tellAtS = nowS + TELL_EVERY_S;
       untold.removeIf(host -> ledger.transfers().countAwaiting(host) == 0);
       untold.forEach(this::remind);
-      ledger.transfers().setAside().forEach(this::orderDeletions);
+      var gate = new DeletionGate(ledger);
+      ledger.transfers().setAside().forEach(host -> orderDeletions(host, gate));
     }
     if (nowS >= noteAtS) {
       noteAtS = nowS + NOTE_EVERY_S;
@@ -229,8 +232,13 @@ public final class LeaderSeeds {
     }
   }
 
-  private void orderDeletions(HostSetAside host) {
-    for (SetAside image : host.getToDeleteList()) {
+  private void orderDeletions(HostSetAside host, DeletionGate gate) {
+    if (!(registry.find(host.getHost()) instanceof Session session
+        && session.listing instanceof Listing listing)) {
+      return;
+    }
+    for (SetAside image :
+        Iterables.filter(host.getToDeleteList(), one -> gate.lets(listing, one))) {
       DeleteDisks.Builder order =
           DeleteDisks.newBuilder()
               .setVm(image.getVm())

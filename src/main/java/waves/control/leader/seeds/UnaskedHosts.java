@@ -22,6 +22,7 @@ import waves.control.proto.Guest;
 import waves.control.proto.ImageUse;
 import waves.control.proto.Listing;
 import waves.control.proto.OpenFile;
+import waves.control.proto.StorageUse;
 import waves.site.Shell;
 
 /**
@@ -116,9 +117,10 @@ final class UnaskedHosts {
 
   private void judgeLogged(String host, String why) {
     for (VmState vm : ledger.fleet().allOn(host)) {
-      if (vm.present() || vm.keepsPlace() || vm.stranded()) {
+      if (needsItsDisks(vm)) {
         noteUsers(host, vm.name(), vm.observed().getStorage().getFilesList());
-        if (isOnStore(vm) && !(vm.stranded() && new ShutOffVms(ledger).isGivenUp(vm, Set.of()))) {
+        if (isOnStore(vm, store)
+            && !(vm.stranded() && new ShutOffVms(ledger).isGivenUp(vm, Set.of()))) {
           doubts.add(
               new Finding(
                   vm.name(),
@@ -131,7 +133,7 @@ final class UnaskedHosts {
     for (Guest staying : ledger.agent(host).getStayingList()) {
       List<OpenFile> files = staying.getStorage().getFilesList();
       noteUsers(host, "", files);
-      if (files.stream().anyMatch(file -> file.getStore().equals(store))
+      if (hasFileOn(staying.getStorage(), store)
           && !new ShutOffVms(ledger).mayLoseStorage(host, staying.getVm(), Set.of())) {
         doubts.add(
             new Finding(
@@ -143,11 +145,18 @@ final class UnaskedHosts {
     }
   }
 
-  private boolean isOnStore(VmState vm) {
+  static boolean needsItsDisks(VmState vm) {
+    return vm.present() || vm.keepsPlace() || vm.stranded();
+  }
+
+  static boolean isOnStore(VmState vm, String store) {
     return vm.vm().store().equals(store)
         || vm.observed().getDisksList().stream().anyMatch(disk -> disk.getStore().equals(store))
-        || vm.observed().getStorage().getFilesList().stream()
-            .anyMatch(file -> file.getStore().equals(store));
+        || hasFileOn(vm.observed().getStorage(), store);
+  }
+
+  static boolean hasFileOn(StorageUse storage, String store) {
+    return storage.getFilesList().stream().anyMatch(file -> file.getStore().equals(store));
   }
 
   /** Two halls may mount their own stores at one path, so a file of another store is no match. */
