@@ -15,3 +15,4 @@ Format 6 already logs decided rows, so no rule of its day is needed to replay it
 | What does the recording compare? | A digest of the whole snapshot's bytes after each of 24,000 entries. The recordings of earlier formats list the fields to compare, but here no new field may appear at all while an older leader writes the log. |
 
 `RecordedRowsTest` replays the recording, which b41f9d86 itself wrote. `StoredNightIT` opens one of its data folders, with a drain, seeds and set-aside images.
+`LostMajorityIT` restores one of its backups, and `StoredNotesTest` reads eleven notes that its agents wrote while they moved real guests.

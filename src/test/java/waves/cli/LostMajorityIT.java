@@ -1,5 +1,6 @@
 package waves.cli;
 
+import waves.scheduler.api.VmStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static waves.cli.ReplicasIT.until;
@@ -122,6 +123,33 @@ class LostMajorityIT {
       until(() -> waves(cluster, "replicas").split("follower").length == 3);
       cluster.stop(leader);
       assertThat(client.status().hosts().cordoned()).containsExactly("b-3");
+    }
+  }
+
+  /** That release made it in a paused evacuation of the demo hall. Never make it again. */
+  @Test
+  void soDoesABackupOfTheReleaseThatWroteFormat6() throws IOException {
+    try (var cluster = new LocalCluster(folder, "scheduler-", 3);
+        ApiClient client = cluster.client(OPERATOR)) {
+      assertThat(restore(Path.of("src/test/backups/b41f9d86.zip"), "scheduler-0"))
+          .startsWith("exit 0");
+      cluster.startAll(_ -> STILL);
+
+      assertThat(client.actions())
+          .extracting(Action::kind)
+          .containsExactly("evacuate", "cordon", "exclude", "set_paused");
+      assertThat(client.status().hosts().cordoned()).containsExactly("b-3");
+      assertThat(client.night().vms())
+          .hasSize(14)
+          .filteredOn(vm -> vm.state() == VmStatus.State.MOVED)
+          .extracting(vm -> vm.vm() + " on " + vm.host())
+          .containsExactlyInAnyOrder(
+              "search-1 on b-2",
+              "search-2 on b-1",
+              "shop-cache on b-2",
+              "shop-db on b-1",
+              "shop-web-1 on b-2",
+              "shop-web-2 on b-1");
     }
   }
 
