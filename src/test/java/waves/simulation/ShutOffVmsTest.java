@@ -1,5 +1,7 @@
 package waves.simulation;
 
+import waves.KnownBug;
+import com.google.common.base.Preconditions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -90,6 +92,36 @@ class ShutOffVmsTest {
     end.getSteerDrainBuilder().setName("a2").setEnd(true);
     drill.ask(end);
     assertThat(drain(AskDrain.newBuilder()).hostsAt(Stage.EMPTY)).isEmpty();
+  }
+
+  @Test
+  void aDecisionOutlastsTheEndOfAnotherDrainOfItsHost() {
+    drill.survey(Drill.hall(2).site());
+    drain(AskDrain.newBuilder());
+    drain(AskDrain.newBuilder().setName("later"));
+    leave(Leave.newBuilder().addVms("old"));
+
+    var end = Command.newBuilder();
+    end.getSteerDrainBuilder().setName("later").setEnd(true);
+    drill.ask(end);
+
+    assertThat(openDrain().hostsAt(Stage.EMPTY)).containsExactly("a2");
+  }
+
+  @Test
+  @KnownBug("ending-the-evacuation-ends-its-leave-shut-off")
+  void anEvacuationsOptionOutlastsItsEnd() {
+    Command.Builder evacuate = drill.simulation.evacuation();
+    evacuate.getEvacuateBuilder().setLeaveShutOff(true);
+    drill.simulation.begin(evacuate);
+    drill.pass(30);
+    Preconditions.checkState(drill.lookAtRacks().status().racks().safe().contains("r2"));
+
+    var end = Command.newBuilder();
+    end.getSteerDrainBuilder().setName("evacuation").setEnd(true);
+    drill.ask(end);
+
+    assertSafe(drill.pass(5), "r0", "r1", "r2");
   }
 
   @Test

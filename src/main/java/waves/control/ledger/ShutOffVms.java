@@ -157,10 +157,10 @@ public record ShutOffVms(Ledger ledger) {
       List<String> vms = named(command, host);
       List<LeftVm> left = new ArrayList<>(agent.getLeftList());
       left.removeIf(one -> vms.contains(one.getVm()));
-      long drain = occasion(host);
+      List<Long> drains = occasions(host);
       for (String vm : vms) {
         if (!command.getUndo()) {
-          left.add(LeftVm.newBuilder().setVm(vm).setDrain(drain).build());
+          drains.forEach(drain -> left.add(LeftVm.newBuilder().setVm(vm).setDrain(drain).build()));
         }
         events.ofLeaving(vm, host, command.getUndo());
       }
@@ -208,10 +208,10 @@ public record ShutOffVms(Ledger ledger) {
         .toList();
   }
 
-  /** The drain with whose turn a decision made now ends, or 0 if only the VM's start ends it. */
-  private long occasion(String name) {
+  /** A decision made now lasts for the turn of each of these drains, or with 0 until the VM's start. */
+  private List<Long> occasions(String name) {
     boolean isEvacuated = ledger.fleet().findHost(name) instanceof Host host && isEvacuated(host);
-    return isEvacuated || drainsOf(name).isEmpty() ? 0 : drainsOf(name).getLast();
+    return isEvacuated || drainsOf(name).isEmpty() ? List.of(0L) : drainsOf(name);
   }
 
   /** The ids of the drains that have the host out, or have yet to take it out. */

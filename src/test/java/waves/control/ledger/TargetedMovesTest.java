@@ -1,5 +1,6 @@
 package waves.control.ledger;
 
+import waves.KnownBug;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static waves.control.ledger.LedgerFixture.GIB;
@@ -82,6 +83,14 @@ class TargetedMovesTest {
   void aRefusalNamesTheRule(String before, String move, String words) {
     log.give(before);
     assertRefused(log.send("move { %s }".formatted(move)), words);
+  }
+
+  @Test
+  @KnownBug("move-to-own-rack-is-dropped-during-a-drain")
+  void aMoveToItsOwnRackStandsWhileItsHostIsDrained() {
+    log.give("drain { hosts: 'a1' }");
+    log.give("move { vms: 'lone' to: '%s' }".formatted(log.get("lone").host().rack()));
+    assertThat(log.get("lone").hasMove()).isTrue();
   }
 
   @Test
