@@ -37,13 +37,20 @@ class StoredNotesTest {
     String kind = note.getFileName().toString().replaceFirst("-.*", "");
     Object read = Json.MAPPER.readValue(note.toFile(), Class.forName(CLASSES.get(kind)));
 
-    assertHas(Json.MAPPER.readTree(Json.MAPPER.writeValueAsBytes(read)), Json.MAPPER.readTree(note.toFile()), kind);
+    assertHas(
+        Json.MAPPER.readTree(Json.MAPPER.writeValueAsBytes(read)),
+        Json.MAPPER.readTree(note.toFile()),
+        kind);
   }
 
   /** Today's note may have more fields. */
   private static void assertHas(JsonNode today, JsonNode stored, String place) {
     if (stored.isObject()) {
-      stored.properties().forEach(field -> assertHas(today.path(field.getKey()), field.getValue(), place + "." + field.getKey()));
+      stored
+          .properties()
+          .forEach(field ->
+              assertHas(
+                  today.path(field.getKey()), field.getValue(), place + "." + field.getKey()));
     } else if (stored.isArray()) {
       assertThat(today.size()).as(place).isEqualTo(stored.size());
       for (int i = 0; i < stored.size(); i++) {

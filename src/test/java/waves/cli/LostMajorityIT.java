@@ -1,6 +1,5 @@
 package waves.cli;
 
-import waves.scheduler.api.VmStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static waves.cli.ReplicasIT.until;
@@ -29,6 +28,7 @@ import waves.scheduler.LocalCluster;
 import waves.scheduler.StillDispatcher;
 import waves.scheduler.api.Action;
 import waves.scheduler.api.ApiClient;
+import waves.scheduler.api.VmStatus;
 import waves.scheduler.raft.Backups;
 import waves.site.Host;
 import waves.site.Site;

@@ -1,12 +1,12 @@
 package waves.simulation;
 
-import waves.KnownBug;
-import com.google.common.base.Preconditions;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Preconditions;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import waves.KnownBug;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;

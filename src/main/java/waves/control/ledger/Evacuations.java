@@ -260,6 +260,9 @@ record Evacuations(Ledger ledger, MoveCommands requests, HostEntries hosts, long
     setClock(returning(), start, adds, idle);
     renewStaging(request, adds, begins);
     ledger.reopenHalls(ledger.fleet().evacuationHall()::equals);
+    if (isSwappedReturn()) {
+      reopenIfSwapped(ledger.fleet().files());
+    }
     List<String> displaced =
         returning().stream()
             .filter(vm -> vm.due() && !isOpen(vm.evacuation().getHome()))

@@ -573,10 +573,12 @@ public final class Fleet {
    * moves.
    */
   void keepEmptied() {
-    scopes.keepEmpty(
-        scopes.emptiedAfter(0, files()).stream()
-            .filter(host -> mayBeEmpty(host) && scopes.isEvacuating(host(host)))
-            .toList());
+    // A return names no hosts, and any rack that it leaves empty is called safe.
+    Stream<Host> hosts =
+        isReturning() && !returnsUnswapped()
+            ? racksToEmpty().values().stream()
+            : scopes.emptiedAfter(0, files()).stream().map(this::host).filter(scopes::isEvacuating);
+    scopes.keepEmpty(hosts.map(Host::name).filter(this::mayBeEmpty).toList());
   }
 
   /**

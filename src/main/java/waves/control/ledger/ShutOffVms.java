@@ -208,7 +208,9 @@ public record ShutOffVms(Ledger ledger) {
         .toList();
   }
 
-  /** A decision made now lasts for the turn of each of these drains, or with 0 until the VM's start. */
+  /**
+   * A decision made now lasts for the turn of each of these drains, or with 0 until the VM's start.
+   */
   private List<Long> occasions(String name) {
     boolean isEvacuated = ledger.fleet().findHost(name) instanceof Host host && isEvacuated(host);
     return isEvacuated || drainsOf(name).isEmpty() ? List.of(0L) : drainsOf(name);

@@ -410,6 +410,20 @@ class HostDrainsTest {
   }
 
   @Test
+  void theHostsThatAReturnHasEmptiedOpenOnlyToTheWayOutAgain() {
+    log.evacuate(SITE);
+    log.cross("lone", "b1", false);
+    log.give("cancel { everything: true }", "evacuate { back: true }");
+    log.cross("lone", "a1", false);
+
+    log.evacuate(SITE.withEvacuation(new Evacuation("c", "b", 3600.0, null)));
+    assertThat(log.ledger.fleet().scopes().keptEmpty()).contains("b1");
+
+    log.evacuate(SITE);
+    assertThat(log.admit("lone", "b1", false)).isPositive();
+  }
+
+  @Test
   void aHostThatFilesAddToARackOfADrainedHallTakesNoGuestsWhileItWaitsForItsTurn() {
     drain(of().setHall("c").addToHalls("b").setAtOnce(2));
 

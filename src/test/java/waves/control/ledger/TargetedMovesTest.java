@@ -1,6 +1,5 @@
 package waves.control.ledger;
 
-import waves.KnownBug;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static waves.control.ledger.LedgerFixture.GIB;
@@ -15,6 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import waves.KnownBug;
 import waves.control.proto.Request;
 import waves.planner.work.Obstacle;
 import waves.site.Host;
