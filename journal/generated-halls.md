@@ -60,6 +60,6 @@ its `iter-time`, so each hall makes one of each format, and copies it.
 
 - **A guest that the survey does not name was overlooked.** On crowded cores a guest went unnamed that the survey did name when its family ran alone. A survey can end with no word from a host, and says so.
   The check now repeats such a survey. The first row of the table above is from before that change, so it may count a guest that a second survey would have named.
-- **A blocked guest stays still.** One moved while it was being compared, because the image that it lacked had arrived with another guest. The check now cancels blocked guests first.
+- **A blocked guest stays still.** One moved while it was being compared, probably because the image that it lacked had arrived with another guest. The check now cancels blocked guests first.
 - **Any act is safe on a paused guest.** With no agent, QEMU 10 died when a paused guest was written to after a snapshot with external memory. The generator no longer draws that.
-  And `qemu-img` read stale tables after a `blockpull` on a paused guest, so the check flushes such a guest after each act.
+  And a snapshot that followed a `blockpull` on a paused guest read otherwise than the disk had, probably since `qemu-img` saw stale tables. So the check flushes such a guest after each act.
