@@ -94,7 +94,7 @@ A crossing took 40 to 136 s. In three, no `qemu-nbd` was running when it was to 
 | just after the copies were lent, or after the destination's QEMU had started | 4 | **14, 14, 19 and 25 s** |
 
 So the window that is described above is no rare race: it caught a guest each time that the fault came as a migration opened. In the three freezes whose logs were read, the destination had logged `receiving`,
-and the source logged `sending` only once the cluster was back. Which request held QEMU was not traced. The candidates are libvirt's own description of the disks and the agent's opening of its exports.
+and the source logged `sending` only once the cluster was back. [A later trace](bugs/guest-freezes-as-its-migration-begins.md) found the requests that held QEMU.
 Moves between Ceph clusters were not refused for this. The freeze lasts only while the guest's own disk does not answer, and a refusal would leave every such guest in the hall that loses power.
 
 **A killed destination agent** no longer failed a crossing: five took 46 to 129 s. In a traced one, the new agent had set the copies aside 39 s after the kill, of which 30 s is Ceph's watch.

@@ -395,3 +395,10 @@ It now counts those lines apart, and the last index must still be exact. A secon
 | check | change | as strict? |
 | --- | --- | --- |
 | `checks/shut-off-guests` | A start that gets around the bar may now fail on [the block](launch-block.md) too, whose message names the guest's own status file. Such a start is now also tried on a device and on a shared disk, and with the source's agent killed first. | Stricter: more starts must fail. A plain start must still fail with the bar's words. The new fault changes which trials a seed draws. |
+
+## An old RBD image that a check reads
+
+| check | change | as strict? |
+| --- | --- | --- |
+| `checks/ceph` and `checks/disks --storage ceph` | To read an old image, they restore it from the trash and put it back. They now put it back with the expiry that it had. They relied on `waves` deleting an image that somebody else had put in the trash, which was [a bug](bugs/delete-all-deletes-a-kept-image-that-was-once-restored.md). | Yes. The same bytes are compared, and the same images must be deleted. |
+| `checks/ceph` | Its wait for a safe rack names its steps. | Yes. They share the same 180 s, and the rack is still asked every 2 s from the start, so a "safe" that comes too early still fails. |

@@ -18,6 +18,7 @@ Beside those, a warm switchover takes 150 to 160 ms there, in calls to libvirt. 
 Without that it took 2 and 2, and once was in its third after 20 s. So it is no cure, and it leaves less for the resume, which takes 100 ms here. It was not kept. Of six pairs at once, none moved in 50 s either way.
 
 **Not tried.** The checks before the stop could be a step of their own, which the leader orders first. That would gain the same time.
+The disks' work before the stop [now is such a step](../preparing-the-stop.md). libvirt's checks are not, since they guard the very moment of the stop.
 
 **Test.** `HostAgentTest.theChecksBeforeAStopDoNotCountAgainstItsPause` is expected to fail. It shows only that part of the cause.
 

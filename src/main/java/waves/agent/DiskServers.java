@@ -6,10 +6,12 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +20,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -54,7 +57,13 @@ final class DiskServers {
    */
   private record Item(Disk disk, boolean written) {}
 
-  private record Found(Set<String> servers, Optional<String> store) {}
+  private record Found(Set<String> servers, Optional<String> store) {
+    Found doubting(Set<String> clusters) {
+      return Collections.disjoint(servers, clusters)
+          ? this
+          : new Found(Sets.union(servers, Set.of(Store.ANYWHERE)), store);
+    }
+  }
 
   private final HostStorage storage;
   private final StoreFolders stores;
@@ -71,6 +80,10 @@ final class DiskServers {
 
   /** A look-up has found something that the last listing lacks. */
   private volatile boolean hasNews;
+
+  /** For the next listing: the Ceph clusters whose maps it should have renewed, and could not. */
+  private final AtomicReference<CompletableFuture<Set<String>>> unrenewed =
+      new AtomicReference<>(CompletableFuture.completedFuture(Set.of()));
 
   DiskServers(
       HostStorage storage, Finder finder, CephClusters ceph, Predicate<String> isOwnAddress) {
@@ -89,6 +102,16 @@ final class DiskServers {
       }
     }
     return hasNews;
+  }
+
+  /**
+   * For a listing that may have a rack called safe, since a cluster may have gained an OSD there.
+   * It does not wait, but that listing does.
+   */
+  void renewCephMaps() {
+    unrenewed.set(
+        ceph.renew(
+            found.values().stream().flatMap(each -> each.servers.stream()).collect(toSet())));
   }
 
   synchronized List<Guest> addTo(List<Guest> guests, Set<String> moving) {
@@ -128,7 +151,8 @@ final class DiskServers {
         .completeOnTimeout(null, PATIENCE.toNanos(), NANOSECONDS)
         .join();
     hasNews = false;
-    return guests.stream().map(this::withServers).toList();
+    Set<String> doubted = unrenewed.getAndSet(CompletableFuture.completedFuture(Set.of())).join();
+    return guests.stream().map(guest -> withServers(guest, doubted)).toList();
   }
 
   /**
@@ -201,7 +225,7 @@ final class DiskServers {
     return servers;
   }
 
-  private Guest withServers(Guest guest) {
+  private Guest withServers(Guest guest, Set<String> doubtedClusters) {
     List<Item> own = disks.get(guest.getVm());
     if (own == null) {
       return guest.toBuilder().setDiskServersUnknown(true).build();
@@ -215,7 +239,8 @@ final class DiskServers {
               .getStorageBuilder()
               .addFilesBuilder()
               .setKey(Hashing.farmHashFingerprint64().hashString(name, UTF_8).asLong());
-      if (found.get(item.disk) instanceof Found where) {
+      if (found.get(item.disk) instanceof Found last) {
+        Found where = last.doubting(doubtedClusters);
         where.servers.forEach(endpoint -> servers.add(Endpoints.address(endpoint)));
         where.servers.stream().filter(Endpoints::hasPort).forEach(file::addEndpoints);
         file.setStore(where.store.orElse("")).setTrace(trace(item, where));

@@ -96,10 +96,15 @@ final class GuestEffects {
   }
 
   void list() {
-    if (diskServers == null) {
+    if (!(diskServers instanceof DiskServers servers)) {
       list(Set.of());
     } else {
-      loop.post((core, _) -> list(core.moving()));
+      loop.post((core, _) -> {
+        if (core.listsForRead()) {
+          servers.renewCephMaps();
+        }
+        list(core.moving());
+      });
     }
   }
 

@@ -329,6 +329,11 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   }
 
   @Override
+  public void prepareStop(Attempt attempt, boolean near) {
+    sending(attempt).prepareStop(near);
+  }
+
+  @Override
   public void refer(Attempt attempt, double bytesPerS) {
     sending(attempt).refer(bytesPerS);
   }

@@ -2,6 +2,7 @@ package waves.agent;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ReadableByteChannel;
@@ -15,6 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.hypervisor.BookedMoves;
 import waves.agent.hypervisor.ChangeCheck;
+import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.References;
 import waves.agent.hypervisor.ReplaceableCodecs;
@@ -43,8 +45,11 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
   private final int sideChannels;
   private final @Nullable DiskSending disks;
   private final Optional<Referring> references;
+  private final Optional<DiskMoves> storage;
+  private final StorageCheck storageCheck;
   private boolean described;
   private boolean started;
+  private volatile boolean isStopNear;
   private volatile boolean stopping;
   private volatile boolean idle;
 
@@ -62,6 +67,14 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
         attempt.hasDisks()
             ? new DiskSending(host, attempt.getDisks(), attempt.getId(), () -> {}, this::failed)
             : null;
+    Optional<DiskMoves> running =
+        host.hypervisor().capability(DiskMoves.class).filter(_ -> !attempt.getShutOff());
+    storage = running;
+    storageCheck =
+        new StorageCheck(
+            () -> running.orElseThrow().requireStorageAnswers(attempt.getVm()),
+            Thread::startVirtualThread,
+            Ticker.systemTicker());
     references =
         hypervisor
             .capability(References.class)
@@ -163,6 +176,9 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
     inOrder(() -> {
       var copied = hypervisor.progress(id.vm());
       idle = copied.idle();
+      if (disks != null && copied.round() > 1) {
+        disks.outflow.memoryIsPastFirstPass();
+      }
       stream.expect(
           copied.remainingBytes()
               + (disks == null ? 0 : Lanes.expectedBytes(disks.outflow.backlog())));
@@ -173,6 +189,7 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
               .setEmptyBytes(copied.emptyBytes())
               .setSweepS(copied.sweepS())
               .setIdle(idle)
+              .setUnprepared(!idle && !isPreparedForStop())
               .setThrottle(copied.throttlePercent() / 100.0)
               .setRound(copied.round())
               .setDirtyBytesPerS(copied.dirtyBytesPerS()));
@@ -181,6 +198,23 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
 
   void throttle(double share) {
     inOrder(() -> hypervisor.throttle(id.vm(), 100 * share));
+  }
+
+  /** While the stop is near, each call also keeps the check of the guest's storage fresh. */
+  private boolean isPreparedForStop() {
+    boolean mayStall = storage.isPresent() && storage.get().mayStall(id.vm());
+    if (mayStall && isStopNear) {
+      storageCheck.renew();
+    }
+    return (!mayStall || storageCheck.hasJustPassed())
+        && (disks == null || disks.outflow.isPreparedForStop());
+  }
+
+  void prepareStop(boolean near) {
+    isStopNear = near;
+    if (disks != null) {
+      disks.outflow.expectStop(near);
+    }
   }
 
   void stop() {
@@ -215,6 +249,7 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
 
   private boolean disksRest() {
     try {
+      storageCheck.requireNoStall();
       if (disks != null) {
         disks.outflow.awaitRest();
       }

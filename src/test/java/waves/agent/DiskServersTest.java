@@ -3,15 +3,19 @@ package waves.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +48,41 @@ final class DiskServersTest implements HostStorage {
           throw new IOException("access denied");
         });
     assertThat(listWithRbdDisk().getStorage().getFiles(1).getTrace()).isEqualTo(Trace.HIDDEN);
+  }
+
+  @Test
+  void aListingForAReadHasTheNewestOsdOrSaysThatTheDiskMayBeServedAnywhere() {
+    Set<String> osds = new CopyOnWriteArraySet<>(Set.of("10.0.0.8"));
+    var nowNs = new AtomicLong();
+    ceph =
+        new CephClusters(
+            _ -> {
+              if (osds.isEmpty()) {
+                throw new IOException("no monitor answers");
+              }
+              return new ClusterMap("f1", Set.copyOf(osds));
+            },
+            new Ticker() {
+              @Override
+              public long read() {
+                return nowNs.addAndGet(Duration.ofSeconds(4).toNanos());
+              }
+            });
+    plugged.add(new Disk("rbd", List.of("10.0.0.7"), "vms/web", "", false));
+    var servers = servers(disk -> Set.copyOf(disk.servers()));
+    List<Guest> web = List.of(guest("web", GuestState.RUNNING));
+    await().until(() -> !servers.addTo(web, Set.of()).getFirst().getDiskServersUnknown());
+
+    osds.add("10.0.0.9");
+    servers.renewCephMaps();
+    assertThat(servers.addTo(web, Set.of()).getFirst().getDiskServersList())
+        .containsExactly("10.0.0.7", "ceph-f1");
+    assertThat(ceph.machines()).extracting(machine -> machine.getTo()).contains("10.0.0.9");
+
+    osds.clear();
+    servers.renewCephMaps();
+    assertThat(servers.addTo(web, Set.of()).getFirst().getStorage().getFiles(1).getTrace())
+        .isEqualTo(Trace.HIDDEN);
   }
 
   private Guest listWithRbdDisk() {

@@ -386,7 +386,8 @@ final class QemuGuest implements DrivenGuest {
       throw new IOException(vm + " is already being migrated");
     }
     expectSending(attempt);
-    Objects.requireNonNull(hardware).requireUnchanged(vm, qmp);
+    images.outdate();
+    Objects.requireNonNull(hardware).requireUnchanged(vm, images.guarded(qmp));
     disarm(qmp);
     Idle idle = custody(qmp).idleness();
     if (idle != describedIdle) {
@@ -403,7 +404,8 @@ final class QemuGuest implements DrivenGuest {
         monitor.sender.hold(() ->
             idle != null
                 ? OutgoingMigration.startIdle(qmp, socket, memoryBytes)
-                : OutgoingMigration.start(qmp, socket, launch, pacing, memoryBytes, watchdog));
+                : OutgoingMigration.start(
+                    images.guarded(qmp), socket, launch, pacing, memoryBytes, watchdog));
     outgoing = started;
     return started;
   }
@@ -415,7 +417,8 @@ final class QemuGuest implements DrivenGuest {
       OutgoingMigration copy = outgoing();
       Qmp qmp = requireInService();
       requireNone(openImages.obstacleAtStop());
-      DiskLatches latches = DiskLatches.close(wary(qmp), folder.file(vm, "latch"), false);
+      DiskLatches latches =
+          DiskLatches.close(images.sparing(wary(qmp)), folder.file(vm, "latch"), false);
       Objects.requireNonNull(hardware).requireUnchanged(vm, qmp);
       copy.stop(() -> {
         custody(qmp).beginStop();

@@ -31,6 +31,9 @@ public record RbdPool(PoolSettings settings, Keys keys) {
   /** For commands that visit each object of an image. */
   private static final Duration LONG_LIMIT = Duration.ofMinutes(30);
 
+  /** With an image's id, this names the group that keeps Ceph from removing that image. */
+  private static final String GROUP = "waves-set-aside-";
+
   private static final int EPERM = 1;
   private static final int ENOENT = 2;
   private static final int EEXIST = 17;
@@ -226,13 +229,30 @@ public record RbdPool(PoolSettings settings, Keys keys) {
    * not create that object once the pool is full.
    */
   public void prepareTrash() throws IOException {
+    ignoring(EEXIST, () -> rados("create", "rbd_trash"));
+  }
+
+  private interface Command {
+    void run() throws IOException;
+  }
+
+  private static void ignoring(int errno, Command command) throws IOException {
     try {
-      rados("create", "rbd_trash");
+      command.run();
     } catch (CephLogin.Failure failure) {
-      if (!failure.isError(EEXIST)) {
+      if (!failure.isError(errno)) {
         throw failure;
       }
     }
+  }
+
+  /**
+   * For an image that is about to go to the trash, where {@code rbd trash purge --threshold} would
+   * remove it whatever its expiry. An image that is in some group already needs no other.
+   */
+  public void protect(String image, String id) throws IOException {
+    ignoring(EEXIST, () -> run(LIMIT, "group create", spec(GROUP + id)));
+    ignoring(EEXIST, () -> run(LIMIT, "group image add", spec(GROUP + id), spec(image)));
   }
 
   /** Like {@link #clone} and {@link #rename}, it never replaces an image. */
@@ -272,8 +292,9 @@ public record RbdPool(PoolSettings settings, Keys keys) {
     login().run("rbd", List.of("trash", "mv", expiry, "--", spec(image)), LIMIT);
   }
 
-  /** Ceph refuses this for an image that has a watcher or a snapshot. */
+  /** Ceph refuses this for an image that has a watcher or a snapshot, or is in another's group. */
   public void removeFromTrash(String id) throws IOException {
+    ignoring(ENOENT, () -> run(LIMIT, "group rm", spec(GROUP + id)));
     run(LONG_LIMIT, "trash rm --no-progress --force", spec(id));
   }
 

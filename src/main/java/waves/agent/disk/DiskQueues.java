@@ -14,8 +14,7 @@ import waves.agent.qemu.StorageProbe;
 /**
  * The queues of a guest's virtio disks. To add or remove an export or a node, QEMU stops its main
  * loop, and so the guest, until no disk has a request under way. Only these queues show beforehand
- * that some request is stalled. For a disk on any other controller, the agent can only look whether
- * the storage of its file answers.
+ * that some request is stalled. {@link UnqueuedDisks} stands in for them on any other controller.
  */
 final class DiskQueues {
   /**
@@ -94,7 +93,7 @@ final class DiskQueues {
     }
   }
 
-  private static boolean isRunning(QemuCommands qmp) throws IOException {
+  static boolean isRunning(QemuCommands qmp) throws IOException {
     return qmp.call("query-status").path("running").asBoolean();
   }
 }

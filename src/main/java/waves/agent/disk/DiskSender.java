@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import static waves.agent.disk.DiskRecord.number;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 import waves.agent.disk.Nbd.Extent;
 import waves.agent.hypervisor.DiskMoves.Backlog;
 import waves.agent.hypervisor.DiskMoves.Outflow;
+import waves.agent.qemu.ImageDescriptions;
 import waves.agent.qemu.Polling;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.reference.SeedIndexer;
@@ -48,15 +50,6 @@ import waves.control.proto.TransferReport.Stage;
 final class DiskSender implements Outflow {
   private static final Duration SEED_ROUND_EVERY = Duration.ofSeconds(1);
   private static final Duration MOVE_ROUND_EVERY = Duration.ofMillis(50);
-
-  /**
-   * Each round changes QEMU's exports, which freezes the guest if its storage begins to stall in
-   * just that moment. So a guest with a network disk has its small rounds this much less often.
-   */
-  private static final int SMALL_ROUNDS_RARER_BY = 10;
-
-  /** A seed's round is small below {@link #STEP_BYTES}, and an attempt's below this. */
-  private static final long SMALL_MOVE_ROUND_BYTES = 128 << 10;
 
   private static final Duration ANSWER_WITHIN = Duration.ofSeconds(30);
   private static final Duration IDLE_EVERY = Duration.ofMillis(200);
@@ -100,13 +93,13 @@ final class DiskSender implements Outflow {
       Pulse pulse,
       Runnable afterLastRound) {}
 
-  /**
-   * The QEMU of a guest that writes some of the disks.
-   *
-   * @param mayStall the guest has a network disk, whether or not that one is copied
-   */
+  /** The QEMU of a guest that writes some of the disks. */
   record Qemu(
-      QemuCommands qmp, Path socket, boolean mayStall, TrackedImages images, Closeable release) {}
+      QemuCommands qmp,
+      Path socket,
+      ImageDescriptions descriptions,
+      TrackedImages images,
+      Closeable release) {}
 
   final long transfer;
   private final boolean moves;
@@ -118,6 +111,7 @@ final class DiskSender implements Outflow {
   private final Semaphore news = new Semaphore(0);
   private final RateLimiter reads = RateLimiter.create(Double.POSITIVE_INFINITY);
   private final BacklogMeter meter;
+  private final RoundCadence cadence;
   private final Thread thread;
   private volatile @Nullable CopyState state;
   private volatile @Nullable Manifest manifest;
@@ -129,6 +123,7 @@ final class DiskSender implements Outflow {
   /** The queues that an attempt looks at. It has none unless the guest has a network disk. */
   private List<Map<String, ?>> queues = List.of();
 
+  private @Nullable UnqueuedDisks unqueued;
   private volatile boolean memoryEnded;
 
   /** {@code onChainsWanted} runs if the destination asks for another offer. See {@link Chains}. */
@@ -139,6 +134,7 @@ final class DiskSender implements Outflow {
     this.moves = moves;
     roundEvery = moves ? MOVE_ROUND_EVERY : SEED_ROUND_EVERY;
     meter = new BacklogMeter(transfer);
+    cadence = new RoundCadence(moves, Ticker.systemTicker());
     thread =
         Workers.start(
             "disk-sender",
@@ -157,8 +153,14 @@ final class DiskSender implements Outflow {
 
   private void send(Opened disks) throws IOException {
     manifest = disks.manifest;
-    mayStall = disks.qemu != null && disks.qemu.mayStall;
+    mayStall = disks.qemu != null && disks.qemu.descriptions.mayStall();
+    if (mayStall) {
+      cadence.guestMayStall();
+    }
     offered.complete(disks.offered);
+    if (disks.qemu != null && (mayStall || !moves)) {
+      unqueued = UnqueuedDisks.find(disks.qemu.qmp, disks.qemu.descriptions);
+    }
     if (moves && disks.qemu != null && mayStall) {
       queues = DiskQueues.find(disks.qemu.qmp);
     }
@@ -193,6 +195,9 @@ final class DiskSender implements Outflow {
    * them all, so there it is worth its time only if the guest has a network disk.
    */
   private void awaitGuestsRequests(QemuCommands qmp) throws IOException {
+    if (unqueued != null && !hurried) { // A read may start a program, for which a stop has no time.
+      unqueued.awaitReads();
+    }
     if (!moves) {
       DiskQueues.awaitFlow(qmp);
     } else if (!memoryEnded) {
@@ -244,6 +249,7 @@ final class DiskSender implements Outflow {
     private long batches;
     private boolean isLastRound;
     private boolean isAtClone;
+    private boolean hasExports;
 
     /** Zeros that have been read, and that the next piece may go on with. */
     private @Nullable Extent zeros;
@@ -304,26 +310,17 @@ final class DiskSender implements Outflow {
       readOnly.sendAll(DiskSender.this::pace, () -> rest(IDLE_EVERY));
       meter.reached(stage());
       Stopwatch sinceRound = Stopwatch.createUnstarted();
-      Stopwatch sinceSending = Stopwatch.createUnstarted();
       while (!hurried) {
         checkpoint();
+        cadence.review(flushed.round() == round && flushed.position() == Checkpoint.DONE);
         Duration wait = roundEvery.minus(sinceRound.elapsed());
         if (sinceRound.isRunning() && wait.isPositive()) {
           rest(Comparators.min(wait, IDLE_EVERY));
         } else {
           sinceRound.reset().start();
-          long dirtyBytes = look(false);
-          boolean waits =
-              mayStall
-                  && dirtyBytes < (moves ? SMALL_MOVE_ROUND_BYTES : STEP_BYTES)
-                  && sinceSending.isRunning()
-                  && sinceSending
-                          .elapsed()
-                          .compareTo(roundEvery.multipliedBy(SMALL_ROUNDS_RARER_BY))
-                      < 0;
-          if (dirtyBytes > 0 && !waits && !hurried) {
-            sinceSending.reset().start();
+          if (cadence.begins(look(false)) && !hurried) {
             nextRound();
+            cadence.ended();
           }
         }
       }
@@ -355,6 +352,7 @@ final class DiskSender implements Outflow {
     }
 
     private void nextRound() throws IOException {
+      removeExports();
       beginRound();
       pass();
     }
@@ -369,16 +367,27 @@ final class DiskSender implements Outflow {
     private void pass() throws IOException {
       if (position != Checkpoint.DONE) {
         sendPass();
-        // The time to the stop counts against the pause limit, so then the exports stay if they
-        // can.
-        if (exports != null && !(hurried && round != Checkpoint.ALL && exports.readsInactive())) {
-          awaitGuestsRequests(exports.qmp());
-          Exports.removeAll(exports.qmp());
+        hasExports = true;
+        // Just before a stop, the exports stay if they can. To remove them would delay it.
+        boolean isStopNear = hurried || cadence.expectsStop();
+        if (!(isStopNear
+            && round != Checkpoint.ALL
+            && exports != null
+            && exports.readsInactive())) {
+          removeExports();
         }
         if (!hurried) {
           bitmaps.keepOnly(List.of(flushed, announced));
         }
       }
+    }
+
+    private void removeExports() throws IOException {
+      if (hasExports && exports != null) {
+        awaitGuestsRequests(exports.qmp());
+        Exports.removeAll(exports.qmp());
+      }
+      hasExports = false;
     }
 
     private void sendPass() throws IOException {
@@ -743,6 +752,21 @@ final class DiskSender implements Outflow {
   @Override
   public void limitReads(double bytesPerS) {
     reads.setRate(bytesPerS > 0 ? bytesPerS : Double.POSITIVE_INFINITY);
+  }
+
+  @Override
+  public void memoryIsPastFirstPass() {
+    cadence.memoryIsPastFirstPass();
+  }
+
+  @Override
+  public void expectStop(boolean near) {
+    cadence.expectStop(near);
+  }
+
+  @Override
+  public boolean isPreparedForStop() {
+    return cadence.isPrepared();
   }
 
   @Override

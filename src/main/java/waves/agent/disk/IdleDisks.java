@@ -21,6 +21,8 @@ import waves.control.proto.GuestDisk;
  * content of the {@link UnprovedDisks}.
  */
 final class IdleDisks {
+  private static final int SECTOR_BYTES = 512;
+
   /** A stamp takes programs to read, and an idle seed is asked about several times a second. */
   private static final Duration STAMP_KEPT = Duration.ofMinutes(1);
 
@@ -88,13 +90,20 @@ final class IdleDisks {
       return;
     }
     ServedImages.Survey survey = store.survey(image, User.NOBODY);
-    long sizeBytes = status.lengthBytes();
+    long sizeBytes = inWholeSectors(status.lengthBytes());
     disk.setSizeBytes(sizeBytes)
         .setDataBytes(Math.min(sizeBytes, Drive.inSteps(Math.min(sizeBytes, survey.dataBytes()))))
         .setObstacle(survey.obstacle());
     if (!disk.getStore().isEmpty()) {
       disk.setPathInFolder(store.nameOf(image));
     }
+  }
+
+  /**
+   * The size that QEMU gives an image of this length, which {@code rbd import} can leave uneven.
+   */
+  static long inWholeSectors(long lengthBytes) {
+    return Math.ceilDiv(lengthBytes, SECTOR_BYTES) * SECTOR_BYTES;
   }
 
   private ServedImages storeOf(String image) throws IOException {

@@ -202,6 +202,11 @@ public final class QemuDiskMoves implements DiskMoves, SharedImages {
   private final ImageUsage usage;
   private final Templates templates;
   private final WaitingImages waiting;
+
+  /** A pool's first answer can miss its listing, and no guest could go there until the next. */
+  private final Set<String> answeringStores = ConcurrentHashMap.newKeySet();
+
+  private final Set<String> listedStores = ConcurrentHashMap.newKeySet();
   private final Deletions deletions;
   private final ArrivalNames placement;
   private final IdleDisks idleDisks;
@@ -282,7 +287,8 @@ public final class QemuDiskMoves implements DiskMoves, SharedImages {
 
   @Override
   public boolean hasNews() {
-    return folders.pools().values().stream().anyMatch(RbdImages::hasNews);
+    return !listedStores.containsAll(answeringStores)
+        || folders.pools().values().stream().anyMatch(RbdImages::hasNews);
   }
 
   /** Lets a survey name the clones whose destination lacks their parent. */
@@ -392,6 +398,16 @@ public final class QemuDiskMoves implements DiskMoves, SharedImages {
     return bytes;
   }
 
+  @Override
+  public boolean mayStall(String vm) {
+    return qemus.images(vm).mayStall();
+  }
+
+  @Override
+  public void requireStorageAnswers(String vm) throws IOException {
+    qemus.images(vm).requireStorageAnswers(monitor(vm));
+  }
+
   /** A folder whose storage hangs is listed with no size, and is not asked again meanwhile. */
   @Override
   public synchronized Listing folders() {
@@ -400,9 +416,10 @@ public final class QemuDiskMoves implements DiskMoves, SharedImages {
       if (!looks.containsKey(store) || looks.get(store).isDone()) {
         looks.put(store, Workers.begin(() -> look(store)));
       }
+      boolean hadAnswered = answeringStores.contains(store);
       Listing silent =
           Listing.newBuilder().addDiskFolders(DiskFolder.newBuilder().setStore(store)).build();
-      all.mergeFrom(
+      Listing found =
           looks
               .get(store)
               .exceptionally(failure -> {
@@ -410,7 +427,11 @@ public final class QemuDiskMoves implements DiskMoves, SharedImages {
                 return silent;
               })
               .completeOnTimeout(silent, LISTING_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-              .join());
+              .join();
+      all.mergeFrom(found);
+      if (hadAnswered || !found.equals(silent)) {
+        listedStores.add(store);
+      }
     }
     try {
       all.addAllSetAside(qemus.keptDefinitions());
@@ -434,6 +455,7 @@ public final class QemuDiskMoves implements DiskMoves, SharedImages {
       long freeBytes = space.getFreeBytes() + part.getFreeBytes();
       space.mergeFrom(part).setSizeBytes(sizeBytes).setFreeBytes(freeBytes);
     }
+    answeringStores.add(store);
     long step = Math.max(1, space.getSizeBytes() / FREE_STEPS);
     return Listing.newBuilder()
         .addDiskFolders(space.setFreeBytes(space.getFreeBytes() / step * step))
@@ -498,7 +520,7 @@ public final class QemuDiskMoves implements DiskMoves, SharedImages {
             : new DiskSender.Qemu(
                 qmp,
                 qemus.diskSocket(vm),
-                qemus.images(vm).mayStall(),
+                qemus.images(vm),
                 tracked.computeIfAbsent(vm, _ -> new TrackedImages()),
                 () -> release(vm, qmp)),
         folders,
@@ -550,6 +572,7 @@ public final class QemuDiskMoves implements DiskMoves, SharedImages {
   /** For a guest that may just have taken a snapshot. It does not wait. */
   public void spareSnapshots(String vm) {
     if (senders.containsKey(vm)) {
+      qemus.images(vm).outdate();
       Workers.start(
           "snapshots",
           () -> Bitmaps.removeFromSnapshotted(monitor(vm)),

@@ -3,6 +3,7 @@ package waves.agent.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
@@ -209,9 +210,15 @@ final class RbdImages implements ServedImages {
 
   @Override
   public Optional<RangeSet<Long>> dataOf(String image, long sizeBytes) throws IOException {
-    return status(image).lengthBytes() == sizeBytes
-        ? Optional.of(pool.data(nameOf(image)))
-        : Optional.empty();
+    long lengthBytes = status(image).lengthBytes();
+    if (IdleDisks.inWholeSectors(lengthBytes) != sizeBytes) {
+      return Optional.empty();
+    }
+    RangeSet<Long> data = pool.data(nameOf(image));
+    if (data.contains(lengthBytes - 1)) {
+      data.add(Range.closedOpen(lengthBytes - 1, sizeBytes));
+    }
+    return Optional.of(data);
   }
 
   @Override
@@ -480,6 +487,7 @@ final class RbdImages implements ServedImages {
   @Override
   public void setAside(String image, String aside) throws IOException {
     long mark = TrashEntry.markFor(seedPrefix + aside);
+    pool.protect(nameOf(image), trashId(aside));
     note(aside, new Note("", mark));
     pool.moveToTrash(nameOf(image), mark);
   }
@@ -513,8 +521,16 @@ final class RbdImages implements ServedImages {
     }
   }
 
+  /**
+   * A job that takes a snapshot of every image also takes one of a seed. Ceph then refuses to
+   * remove that seed, and the snapshot is not the agent's to delete.
+   */
   private void remove(String name) throws IOException {
-    if (pool.info(name).isPresent()) {
+    Optional<RbdPool.Info> header = pool.info(name);
+    if (header.filter(found -> found.snapshots() > 0).isPresent()) {
+      pool.moveToTrash(name, TrashEntry.markFor(name));
+      LOG.warn("left a seed in the trash, since it has snapshots image={}", prefix + name);
+    } else if (header.isPresent()) {
       pool.remove(name);
     }
     watch.room.forget(name);

@@ -50,6 +50,17 @@ public interface DiskMoves extends Capability {
     /** Paces all that it reads of the disks, sent or not. 0 is no limit. It does not block. */
     default void limitReads(double bytesPerS) {}
 
+    /** From now on the guest may be fit to stop at any time. It does not block. */
+    default void memoryIsPastFirstPass() {}
+
+    /** While the stop is near, it catches up and then comes to rest. It does not block. */
+    default void expectStop(boolean near) {}
+
+    /** False if {@link #awaitRest} could take much of a downtime limit. It does not block. */
+    default boolean isPreparedForStop() {
+      return true;
+    }
+
     /** The guest is about to stop. It does not block. */
     void hurry();
 
@@ -81,8 +92,9 @@ public interface DiskMoves extends Capability {
   List<GuestDisk> movableDisks(String vm) throws IOException;
 
   /**
-   * Whether {@link #movableDisks} would now give another obstacle than it last did. It is asked
-   * every few seconds, and does not block.
+   * Whether {@link #movableDisks} would now give another obstacle than it last did, or a store that
+   * {@link #folders} had to give with no size has answered for the first time. It is asked every
+   * few seconds, and does not block.
    */
   default boolean hasNews() {
     return false;
@@ -93,6 +105,14 @@ public interface DiskMoves extends Capability {
    * touch the storage, which may be stalled.
    */
   Map<String, Long> writtenBytes(String vm) throws IOException;
+
+  /** Whether a running guest has a network disk, copied or not, whose stall could freeze it. */
+  default boolean mayStall(String vm) {
+    return false;
+  }
+
+  /** Throws if the storage of one of a running guest's disks does not answer in a few seconds. */
+  default void requireStorageAnswers(String vm) throws IOException {}
 
   /** A listing with only the disk folders, and the images that are set aside. */
   Listing folders();

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
+import waves.agent.qemu.ImageDescriptions;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.qemu.QemuVersion;
 
@@ -70,6 +71,7 @@ public final class Libvirt implements Closeable {
   final Path socket;
   final RpcConnection connection;
   private final Duration patience;
+  private volatile @Nullable ImageDescriptions images;
 
   private Libvirt(Path socket, RpcConnection connection, Duration patience) {
     this.socket = socket;
@@ -337,7 +339,20 @@ public final class Libvirt implements Closeable {
 
   /** The domain's monitor. Closing it closes this client. */
   public QemuCommands monitor(Domain domain) {
-    return new DomainMonitor(this, domain);
+    var monitor = new DomainMonitor(this, domain);
+    return images instanceof ImageDescriptions known ? known.guarded(monitor) : monitor;
+  }
+
+  /** See {@link ImageDescriptions#sparing}. */
+  QemuCommands sparingMonitor(Domain domain) {
+    return images instanceof ImageDescriptions known
+        ? known.sparing(monitor(domain))
+        : monitor(domain);
+  }
+
+  /** For the client of one guest, so that no step of a move can freeze it by a description. */
+  void guardWith(ImageDescriptions ofItsGuest) {
+    images = ofItsGuest;
   }
 
   @CanIgnoreReturnValue

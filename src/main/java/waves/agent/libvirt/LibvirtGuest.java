@@ -507,8 +507,10 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
       attachment.offers.of(vm).requireTaken(vm, /* cold= */ false);
     }
     String offered = attachment.offers.of(vm).xml();
+    boolean unshared = hasMovableDisks(domain);
+    images.requireStorageAnswers(client().monitor(domain)); // libvirt has the images described.
     return new DomainDescription(
-        new Phases(client()).dryRun(domain, hasMovableDisks(domain), offered),
+        new Phases(client()).dryRun(domain, unshared, offered),
         Cpu.of(client(), domain),
         stored.as(offered),
         new Needs(attachment.host(client()), domain, carried)
@@ -669,14 +671,16 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
         boolean unshared = hasMovableDisks(domain);
         // Should a snapshot have been taken since, Begin refuses the guest.
         boolean begins = idle == null && describedSnapshots.records().isEmpty();
+        images.requireStorageAnswers(libvirt.monitor(domain));
         String live =
             (begins
                     ? phases.begin(domain, unshared, offered)
                     : phases.dryRun(domain, unshared, offered))
                 .xml();
-        if (!DomainDescription.liveDigest(live).equals(given.digest())
-            || !DomainSnapshots.read(libvirt, domain).equals(describedSnapshots)
-            || (describedSizes != null && !diskSizes(domain).equals(describedSizes))) {
+        images.describedByLibvirt();
+        if ((describedSizes != null && !diskSizes(domain).equals(describedSizes))
+            || !DomainDescription.liveDigest(live).equals(given.digest())
+            || !DomainSnapshots.read(libvirt, domain).equals(describedSnapshots)) {
           throw new IOException(vm + " was changed while its destination started");
         }
 
@@ -1290,6 +1294,7 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
     clientUsed = true;
     if (client == null || !client.connection.isOpen()) {
       client = attachment.connect();
+      client.guardWith(images);
     }
     return client;
   }

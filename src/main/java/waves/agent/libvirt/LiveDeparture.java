@@ -176,7 +176,7 @@ final class LiveDeparture extends Departure {
     requireRunning();
     keeper.end(false); // From now on a stop is the agent's, which libvirt may undo.
     // The job keeps others out only until the final copy is over.
-    var _ = DiskLatches.close(libvirt.monitor(domain), latchImage, true);
+    var _ = DiskLatches.close(libvirt.sparingMonitor(domain), latchImage, true);
     copy.stop(this::suspend);
   }
 

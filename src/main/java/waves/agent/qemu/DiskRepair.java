@@ -66,6 +66,12 @@ public final class DiskRepair {
     List<String> names;
     try {
       names = Disks.nodes(qmp).findValuesAsText("node-name");
+    } catch (StorageProbe.Stalled stalled) {
+      // Any other way to ask would freeze the running guest. Only a layer can have been dropped.
+      if (layout.layers().isEmpty()) {
+        return false;
+      }
+      throw stalled;
     } catch (QemuCommands.Refusal refusal) {
       if (Disks.anyIsDropped(qmp)) {
         return true;

@@ -5,9 +5,15 @@ import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import waves.agent.ceph.RbdImage;
 
 /**
@@ -16,7 +22,9 @@ import waves.agent.ceph.RbdImage;
  * CPUs stand still for as long as that storage stalls. The block graph can be read without touching
  * storage, and changes whenever an image is opened or closed.
  *
- * <p>Whenever QEMU must be asked after all, the agent first reads the same storage itself.
+ * <p>Whenever QEMU must be asked after all, the agent first reads the same storage itself. A stall
+ * can still begin between the two reads, so a guest with a network disk is described as seldom as
+ * will do. See journal/bugs/guest-freezes-as-its-migration-begins.md.
  */
 public final class ImageDescriptions {
   /** The network drivers that ask their servers in order to describe an image. */
@@ -25,22 +33,37 @@ public final class ImageDescriptions {
   /** How long the sizes of a guest with such a disk may be out of date in a listing. */
   private static final Duration SIZES_KEPT = Duration.ofMinutes(10);
 
-  /** One listing asks several questions in a row, and a single probe does for them all. */
-  private static final Duration PROBE_KEPT = Duration.ofMillis(200);
+  /** A move or a stream asks a dozen questions as it opens, and one description does for them. */
+  private static final Duration OPENING = Duration.ofSeconds(5);
 
-  /** A stream asks a dozen as it opens, and each probe starts a program for each image. */
-  private static final Duration STREAMS_PROBE_KEPT = Duration.ofSeconds(1);
+  /** A probe does only for a question that follows at once. */
+  private static final Duration PROBE_KEPT = Duration.ofMillis(50);
+
+  private static final Question DEVICES = new Question("query-block", Map.of());
+  private static final Question NODES = new Question(StorageProbe.NODES, Map.of("flat", true));
 
   /** Finds a guest's RBD images, without asking its QEMU to describe them. */
   public interface RbdFinder {
     Collection<RbdImage> find() throws IOException;
   }
 
-  private record Answer(Object graph, JsonNode result, Stopwatch age) {}
+  private record Question(String command, Map<String, ?> arguments) {}
+
+  /** How often the descriptions have been {@linkplain #outdate outdated}, and a bitmap changed. */
+  private record Changes(long all, long ofBitmaps) {}
+
+  /** {@code changes} are those that had been made before it was asked for. */
+  private record Answer(Object graph, Changes changes, JsonNode result, Stopwatch age) {
+    boolean isYoungerThan(Duration limit) {
+      return age.elapsed().compareTo(limit) < 0;
+    }
+  }
 
   private final StorageProbe.Images files;
   private final RbdFinder rbdImages;
-  private final Map<List<Object>, Answer> answers = new ConcurrentHashMap<>();
+  private final Map<Question, Answer> answers = new ConcurrentHashMap<>();
+  private final AtomicLong outdatings = new AtomicLong();
+  private final AtomicLong bitmapChanges = new AtomicLong();
   private volatile List<JsonNode> nodes = List.of();
   private volatile Stopwatch sinceProbe = Stopwatch.createUnstarted();
 
@@ -49,34 +72,105 @@ public final class ImageDescriptions {
     this.rbdImages = rbdImages;
   }
 
-  /** Equal for as long as the same QEMU process has the same images open. */
+  /**
+   * Equal for as long as the same QEMU process has the same images open. It leaves out the exports
+   * and the empty nodes that come and go with each round of a copy.
+   */
   public static Object graphOf(QemuCommands qmp) throws IOException {
-    return List.of(
-        qmp.call("query-cpus-fast").path(0).path("thread-id"),
-        qmp.call("x-debug-query-block-graph"));
-  }
-
-  /** For moves: a monitor that always asks QEMU, unless the storage of a file hangs. */
-  public QemuCommands current(QemuCommands qmp) {
-    return new StorageProbe(qmp, files);
+    JsonNode graph = qmp.call("x-debug-query-block-graph");
+    Map<JsonNode, String> names = new HashMap<>();
+    for (JsonNode node : graph.path("nodes")) {
+      String name = node.path("name").asText();
+      if (!name.isEmpty()
+          && !name.startsWith(DiskLatches.BITMAP_HOLDER)
+          && !name.equals(DiskLatches.SNAPSHOT_GUARD)) {
+        names.put(node.path("id"), node.path("type").asText() + " " + name);
+      }
+    }
+    Set<Object> parts = new HashSet<>(names.values());
+    for (JsonNode edge : graph.path("edges")) {
+      if (names.get(edge.path("parent")) instanceof String parent
+          && names.get(edge.path("child")) instanceof String child) {
+        parts.add(List.of(parent, edge.path("name"), child, edge.path("perm")));
+      }
+    }
+    return List.of(qmp.call("query-cpus-fast").path(0).path("thread-id"), parts);
   }
 
   /**
-   * For streams of disks: a monitor that has a running guest's network disks described only just
-   * after the agent has read them itself, and otherwise refuses.
+   * A monitor that always asks QEMU, unless the guest runs and has a network disk. That guest is
+   * described only just after the agent has read its disks, and the description stands for a few
+   * seconds, unless the graph changes.
+   */
+  public QemuCommands guarded(QemuCommands qmp) {
+    return new Guarded(unguarded(qmp), false);
+  }
+
+  /** For moves: as {@link #guarded}, and it refuses while the storage of a file hangs. */
+  public QemuCommands current(QemuCommands qmp) {
+    return new Guarded(new StorageProbe(unguarded(qmp), files), false);
+  }
+
+  /**
+   * For streams of disks: as {@link #guarded}, but no description outlasts a change of a bitmap.
    */
   public QemuCommands probing(QemuCommands qmp) {
-    return new Forwarding(qmp) {
-      @Override
-      public JsonNode call(String command, Map<String, ?> arguments) throws IOException {
-        if (StorageProbe.describesImages(command)
-            && mayStall()
-            && qmp.call("query-status").path("running").asBoolean()) {
-          requireStorageAnswers(qmp, STREAMS_PROBE_KEPT);
-        }
-        return learn(command, qmp.call(command, arguments));
+    return new Guarded(unguarded(qmp), true);
+  }
+
+  private static QemuCommands unguarded(QemuCommands qmp) {
+    return qmp instanceof Guarded guarded ? guarded.qmp : qmp;
+  }
+
+  /**
+   * For the steps of a move that need only the images' names and formats. It costs a guest with
+   * only local disks nothing.
+   */
+  public QemuCommands sparing(QemuCommands qmp) {
+    return mayStall() ? layout(qmp) : qmp;
+  }
+
+  /** The next description for a move or a stream will be a new one. */
+  public void outdate() {
+    outdatings.incrementAndGet();
+  }
+
+  /** libvirt has just had QEMU describe the images, which does as a probe for a new description. */
+  public void describedByLibvirt() {
+    outdate();
+    sinceProbe = Stopwatch.createStarted();
+  }
+
+  /** Returns the remembered answer if that will do, and otherwise asks QEMU behind a probe. */
+  private JsonNode answer(QemuCommands qmp, Question question, Predicate<Answer> willDo)
+      throws IOException {
+    Object graph = graphOf(qmp);
+    if (answers.get(question) instanceof Answer last
+        && last.graph.equals(graph)
+        && willDo.test(last)) {
+      return last.result;
+    }
+    requireStorageAnswers(qmp);
+    JsonNode result = ask(qmp, question, graph);
+    if (mayStall()) {
+      try {
+        var _ = ask(qmp, question.equals(NODES) ? DEVICES : NODES, graph);
+      } catch (QemuCommands.Refusal e) {
+        // The other description mostly follows. Whoever does need it will hear this refusal.
       }
-    };
+    }
+    return result;
+  }
+
+  private JsonNode ask(QemuCommands qmp, Question question, Object graph) throws IOException {
+    Changes changesBefore = changes();
+    JsonNode result = qmp.call(question.command, question.arguments);
+    answers.put(question, new Answer(graph, changesBefore, result, Stopwatch.createStarted()));
+    return learn(question.command, result);
+  }
+
+  private Changes changes() {
+    return new Changes(outdatings.get(), bitmapChanges.get());
   }
 
   private JsonNode learn(String command, JsonNode result) {
@@ -101,19 +195,20 @@ public final class ImageDescriptions {
 
   /** Throws a refusal if the storage of one of the guest's images does not answer now. */
   public void requireStorageAnswers(QemuCommands qmp) throws IOException {
-    requireStorageAnswers(qmp, PROBE_KEPT);
-  }
-
-  private void requireStorageAnswers(QemuCommands qmp, Duration probeKept) throws IOException {
-    if (!sinceProbe.isRunning() || sinceProbe.elapsed().compareTo(probeKept) > 0) {
-      for (RbdImage image : rbdImages.find()) {
-        if (!StorageProbe.answers(image)) {
-          throw new StorageProbe.Stalled(qmp, image);
-        }
-      }
-      sinceProbe = Stopwatch.createStarted();
+    if (stalledRbdImage().orElse(null) instanceof RbdImage image) {
+      throw new StorageProbe.Stalled(qmp, image);
     }
     files.requireAnswers(qmp);
+  }
+
+  /** One of the guest's RBD images that does not answer a read now, if any. */
+  public Optional<RbdImage> stalledRbdImage() throws IOException {
+    if (sinceProbe.isRunning() && sinceProbe.elapsed().compareTo(PROBE_KEPT) <= 0) {
+      return Optional.empty();
+    }
+    Optional<RbdImage> stalled = StorageProbe.findStalled(rbdImages.find());
+    sinceProbe = stalled.isEmpty() ? Stopwatch.createStarted() : Stopwatch.createUnstarted();
+    return stalled;
   }
 
   /** QEMU's last description of each block node that this has seen. */
@@ -144,17 +239,43 @@ public final class ImageDescriptions {
       if (!StorageProbe.describesImages(command)) {
         return qmp.call(command, arguments);
       }
-      List<Object> question = List.of(command, arguments);
-      Object graph = graphOf(qmp);
-      if (answers.get(question) instanceof Answer last
-          && last.graph.equals(graph)
-          && (!needsSizes || (mayStall() && last.age.elapsed().compareTo(SIZES_KEPT) < 0))) {
-        return last.result;
+      return answer(
+          new StorageProbe(unguarded(qmp), files),
+          new Question(command, arguments),
+          last -> !needsSizes || (mayStall() && last.isYoungerThan(SIZES_KEPT)));
+    }
+  }
+
+  private final class Guarded extends Forwarding {
+    private final boolean needsBitmaps;
+
+    Guarded(QemuCommands qmp, boolean needsBitmaps) {
+      super(qmp);
+      this.needsBitmaps = needsBitmaps;
+    }
+
+    @Override
+    public JsonNode call(String command, Map<String, ?> arguments) throws IOException {
+      if (StorageProbe.describesImages(command)
+          && mayStall()
+          && qmp.call("query-status").path("running").asBoolean()) {
+        return answer(qmp, new Question(command, arguments), this::willDo);
       }
-      requireStorageAnswers(qmp);
-      JsonNode result = current(qmp).call(command, arguments);
-      answers.put(question, new Answer(graph, result, Stopwatch.createStarted()));
-      return learn(command, result);
+      try {
+        return learn(command, qmp.call(command, arguments));
+      } finally {
+        if (command.startsWith("block-dirty-bitmap-")) {
+          bitmapChanges.incrementAndGet();
+        } else if (command.equals("block-set-write-threshold")) {
+          outdate();
+        }
+      }
+    }
+
+    private boolean willDo(Answer last) {
+      Changes now = changes();
+      return last.isYoungerThan(OPENING)
+          && (needsBitmaps ? last.changes.equals(now) : last.changes.all == now.all);
     }
   }
 

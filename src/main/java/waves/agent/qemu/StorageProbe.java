@@ -1,6 +1,9 @@
 package waves.agent.qemu;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -32,6 +35,9 @@ public record StorageProbe(QemuCommands qmp, Images images) implements QemuComma
   private static final Logger LOG = LoggerFactory.getLogger(StorageProbe.class);
   static final String NODES = "query-named-block-nodes";
   private static final Duration PATIENCE = Duration.ofMillis(1500);
+
+  private static final int TYPE_BITS = 0xF000;
+  private static final int CHARACTER_DEVICE = 0x2000;
 
   /** A look at a Ceph image starts a program and logs in, which takes longer. */
   private static final Duration CEPH_PATIENCE = Duration.ofSeconds(3);
@@ -126,47 +132,83 @@ public record StorageProbe(QemuCommands qmp, Images images) implements QemuComma
 
   /** Whether a look at the file ends in time. */
   public static boolean answers(Path file) {
-    return endsWithin(
-        PATIENCE,
-        file,
-        () -> {
-          var _ = Files.isRegularFile(file);
-        });
+    return look(
+            PATIENCE,
+            file,
+            () -> {
+              var _ = Files.isRegularFile(file);
+            })
+        .join();
+  }
+
+  /** A file system may answer a look from its cache while a read would hang, as NFS does. */
+  public static boolean answersRead(Path file) {
+    return look(
+            PATIENCE,
+            List.of(file),
+            () -> {
+              try {
+                readPastCache(file);
+              } catch (IOException e) {
+                LOG.debug("cannot read from {}", file, e); // That too is an answer.
+              }
+            })
+        .join();
+  }
+
+  /** To open a character device, such as a tape, could act on it. */
+  private static void readPastCache(Path file) throws IOException {
+    if (((int) Files.getAttribute(file, "unix:mode") & TYPE_BITS) != CHARACTER_DEVICE) {
+      new ProcessBuilder("dd", "if=" + file, "of=/dev/null", "iflag=direct", "bs=4K", "count=1")
+          .redirectError(ProcessBuilder.Redirect.DISCARD)
+          .start()
+          .onExit()
+          .join();
+    }
   }
 
   /**
-   * Whether a read of the image ends in time. While one read hangs, so are all images of that
-   * cluster taken to, or a listing would wait for each in turn.
+   * One of the images whose read does not end in time, if any. They are read side by side, so that
+   * each answer is still fresh when the last has come. While one read hangs, so are all images of
+   * that cluster taken to, or a listing would wait for each guest in turn.
    */
-  static boolean answers(RbdImage image) {
-    return LOOKS.entrySet().stream()
-            .noneMatch(look ->
-                look.getKey() instanceof RbdImage other
-                    && other.login().equals(image.login())
-                    && !look.getValue().getNow(true))
-        && endsWithin(
-            CEPH_PATIENCE,
-            image,
-            () -> {
-              try {
-                image.readFirstBytes();
-              } catch (IOException e) {
-                LOG.warn("cannot probe {} cause=\"{}\"", image, e.toString());
-              }
-            });
+  static Optional<RbdImage> findStalled(Collection<RbdImage> images) {
+    Map<RbdImage, CompletableFuture<Boolean>> reads = Maps.toMap(images, StorageProbe::read);
+    return images.stream().filter(image -> !requireNonNull(reads.get(image)).join()).findFirst();
   }
 
-  private static boolean endsWithin(Duration patience, Object subject, Runnable read) {
+  private static CompletableFuture<Boolean> read(RbdImage image) {
+    if (LOOKS.entrySet().stream()
+        .anyMatch(look ->
+            look.getKey() instanceof RbdImage other
+                && other.login().equals(image.login())
+                && !look.getValue().getNow(true))) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return look(
+        CEPH_PATIENCE,
+        image,
+        () -> {
+          try {
+            image.readFirstBytes();
+          } catch (IOException e) {
+            LOG.warn("cannot probe {} cause=\"{}\"", image, e.toString());
+          }
+        });
+  }
+
+  /** Its result says whether the read has ended in time. */
+  private static CompletableFuture<Boolean> look(Duration patience, Object subject, Runnable read) {
     var look = new CompletableFuture<Boolean>();
     if (LOOKS.putIfAbsent(subject, look) instanceof CompletableFuture<Boolean> earlier) {
-      return earlier.join();
+      return earlier;
     }
     THREADS.execute(() -> {
       read.run();
       LOOKS.remove(subject, look);
       look.complete(true);
     });
-    return look.completeOnTimeout(false, patience.toMillis(), TimeUnit.MILLISECONDS).join();
+    return look.completeOnTimeout(false, patience.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   @Override

@@ -34,6 +34,7 @@ final class GuestCensus {
   private long relist;
   private long relistWhenAsked;
   private boolean asking;
+  private boolean asksForRead;
   private boolean stirred;
   private Set<String> glanced = Set.of();
   private double dueAtS;
@@ -103,6 +104,11 @@ final class GuestCensus {
     }
   }
 
+  /** Whether the leader has asked for the listing that is being made. */
+  boolean asksForRead() {
+    return asksForRead;
+  }
+
   private boolean isUpToDate() {
     return finished == finishedWhenAsked && relist == relistWhenAsked && !stirred;
   }
@@ -168,6 +174,7 @@ final class GuestCensus {
       asking = true;
       stirred = false;
       finishedWhenAsked = finished;
+      asksForRead = relistWhenAsked != relist;
       relistWhenAsked = relist;
       dueAtS = nowS + SILENT_AFTER_S;
       effects.list();

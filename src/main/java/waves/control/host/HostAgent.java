@@ -479,6 +479,11 @@ public final class HostAgent {
     }
   }
 
+  /** Whether a rack may be called safe on the strength of the listing that is being made. */
+  public boolean listsForRead() {
+    return member != null && member.census().asksForRead();
+  }
+
   /** The VMs that this host has yet to finish a move of. */
   public Set<String> moving() {
     return sides.all().stream()

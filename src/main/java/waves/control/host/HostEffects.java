@@ -80,6 +80,9 @@ public interface HostEffects {
    */
   default void refer(Attempt attempt, double bytesPerS) {}
 
+  /** Says whether the order to stop is near, to a source whose progress has been unprepared. */
+  default void prepareStop(Attempt attempt, boolean near) {}
+
   /** Answered by {@link HostAgent#indexed}, or not at all by a host that cannot index disks. */
   default void index(IndexDisks order) {}
 

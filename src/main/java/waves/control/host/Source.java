@@ -42,6 +42,7 @@ final class Source extends Side {
 
   private double owedUntilS = HostEffects.NOTHING_OWED;
 
+  private boolean preparesStop;
   private boolean handsOn;
   private @Nullable Remainder remainder;
 
@@ -148,6 +149,10 @@ final class Source extends Side {
     }
     if (step == Step.ASSIGNED && order.getCopy()) {
       step = Step.COPYING;
+    }
+    if (step == Step.COPYING && order.getPrepareStop() != preparesStop) {
+      preparesStop = order.getPrepareStop();
+      effects.prepareStop(attempt, preparesStop);
     }
     if (step == Step.COPYING && mayStop(order, grant, nowS)) {
       throttle.end();
@@ -583,7 +588,7 @@ final class Source extends Side {
     }
     double left =
         progress.getRound() == 0 ? attempt.getMemoryBytes() : progress.getRemainingBytes();
-    if (left <= nearBytes) {
+    if (left <= nearBytes || preparesStop) {
       return URGENT_REPORT_S;
     }
     double memoryBytesPerS = bytesPerS / (referBytesPerS > 0 ? compression.sentShare() : packed());

@@ -227,8 +227,8 @@ final class MoveQueue {
   }
 
   /** Its attempt came to nothing. It waits longer each time. */
-  void failed(QueueEntry entry, String reason, boolean futile, double nowS) {
-    entry.retries = entry.retries.failed(entry.unit.vms(), reason, futile, nowS);
+  void failed(QueueEntry entry, String reason, Retries.Cause cause, double nowS) {
+    entry.retries = entry.retries.failed(entry.unit.vms(), reason, cause, nowS);
     entry.blocked = entry.retries.blocked();
     String why = "it backs off before its next attempt; the last ended as " + reason;
     setAside(entry, why, entry.retries.untilS());

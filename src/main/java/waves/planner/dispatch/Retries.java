@@ -22,14 +22,27 @@ record Retries(int failures, int futile, double untilS, @Nullable Obstacle block
   private static final int MOST_FAILURES = 12;
   private static final int MOST_FUTILE = 5;
   private static final double FUTILE_BLOCKED_S = 1800;
+  private static final double LATE_BLOCKED_S = 60;
+
+  /** What a failure says about the next attempt. */
+  enum Cause {
+    /** Nothing: a host, a link or an owner got in the way. */
+    PASSING,
+    /** It may be too slow again, but often its hosts or their storage were only busy. */
+    LATE_SWITCHOVER,
+    /** It will slow its guest and use the links for nothing, unless the guest has calmed down. */
+    NO_CONVERGENCE
+  }
 
   /** After one more failure. */
-  Retries failed(List<Vm> vms, String reason, boolean inVain, double nowS) {
+  Retries failed(List<Vm> vms, String reason, Cause cause, double nowS) {
+    boolean inVain = cause != Cause.PASSING;
     int all = failures + 1;
     int vain = futile + (inVain ? 1 : 0);
     String why = "it has failed %d times; the last time, %s".formatted(all, reason);
     if (inVain && vain >= MOST_FUTILE) {
-      double waitS = Math.scalb(FUTILE_BLOCKED_S, vain - MOST_FUTILE);
+      double firstS = cause == Cause.LATE_SWITCHOVER ? LATE_BLOCKED_S : FUTILE_BLOCKED_S;
+      double waitS = Math.scalb(firstS, vain - MOST_FUTILE);
       return new Retries(all, vain, nowS + waitS, loosen(why, vms));
     } else if (all >= MOST_FAILURES) {
       double waitS = Math.scalb(MOST_WAIT_S, 1 + all - MOST_FAILURES);

@@ -18,6 +18,7 @@ import waves.planner.api.Dispatcher;
 import waves.planner.api.Outlook;
 import waves.planner.api.Waits;
 import waves.planner.cost.Backlog;
+import waves.planner.dispatch.Retries.Cause;
 import waves.planner.links.LinkRates;
 import waves.planner.links.LinkReading;
 import waves.planner.model.Compression;
@@ -260,11 +261,12 @@ public final class WaveDispatcher implements Dispatcher {
       interruptedCopies.review(group, nowS);
       stuck += group.convergence().stuckS(nowS) > STUCK_S ? 1 : 0;
       if (failure != null) {
-        abandon(group, failure.reason(), failure.futile(), nowS);
+        abandon(
+            group, failure.reason(), failure.futile() ? Cause.NO_CONVERGENCE : Cause.PASSING, nowS);
       } else if (group.abandoned() == null
           && !group.isStopping()
           && windows.miss(group) instanceof Obstacle miss) {
-        abandon(group, miss.reason(), false, nowS);
+        abandon(group, miss.reason(), Cause.PASSING, nowS);
       } else if (group.abandoned() == null && !group.isStopping() && windows.isFarOff(group)) {
         putBack(group, "its window is still far off", nowS);
       } else if (group.abandoned() == null
@@ -363,12 +365,12 @@ public final class WaveDispatcher implements Dispatcher {
   }
 
   /** Gives a group up. It lingers until its attempts have ended. */
-  private void abandon(CommitGroup group, String reason, boolean futile, double nowS) {
+  private void abandon(CommitGroup group, String reason, Cause cause, double nowS) {
     group.abandon(reason);
     for (QueueEntry entry : entries(group)) {
       entry.meanRoom = group.convergence().meanRoom();
       entry.struggled = group.convergence().struggle(nowS) != null;
-      queue.failed(entry, reason, futile, nowS);
+      queue.failed(entry, reason, cause, nowS);
     }
     for (Migration migration : List.copyOf(group.members())) {
       Host to = migration.to();
@@ -432,7 +434,7 @@ public final class WaveDispatcher implements Dispatcher {
         || stuck
         || migration.failures() > MOST_RESTARTS
         || cluster.goal(migration.vm().name()) == null) {
-      abandon(group, reason, late, nowS);
+      abandon(group, reason, late ? Cause.LATE_SWITCHOVER : Cause.PASSING, nowS);
     }
   }
 

@@ -33,6 +33,7 @@ import waves.agent.ceph.TrashEntry;
 import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.References;
+import waves.agent.qemu.ImageDescriptions;
 import waves.control.proto.DeleteDisks;
 import waves.control.proto.GuestDisk;
 import waves.control.proto.SetAside;
@@ -114,6 +115,9 @@ final class RbdMovesIT {
     SetAside old = setAside(pair.source, "from").getFirst();
     assertThat(old.getKept()).isFalse();
     ceph.run("rbd trash purge " + from.settings().pool());
+    String id = from.settings().pool() + "/" + Iterables.getOnlyElement(from.trash().keySet());
+    assertThatIOException() // A purge with a threshold removes images in this way.
+        .isThrownBy(() -> ceph.run("rbd trash rm --no-progress --force " + id));
     assertThat(from.trash().values()).extracting(TrashEntry::name).containsExactly("web");
     pair.source.deleteSetAside(
         DeleteDisks.newBuilder().setVm(VM).setAttempt(1).setPath(old.getPath()).build());
@@ -208,6 +212,35 @@ final class RbdMovesIT {
         });
   }
 
+  /** Each listing would otherwise have the images described again. */
+  @Test
+  void aStreamsOwnNodesOutdateNoDescription() throws IOException {
+    bootOnImage();
+    Object before = ImageDescriptions.graphOf(pair.qmp());
+
+    pair.stream(1, () -> assertThat(ImageDescriptions.graphOf(pair.qmp())).isEqualTo(before));
+    assertThat(ImageDescriptions.graphOf(pair.qmp())).isEqualTo(before);
+
+    pair.qmp().call("blockdev-add", Map.of("driver", "null-co", "node-name", "owners"));
+    assertThat(ImageDescriptions.graphOf(pair.qmp())).isNotEqualTo(before);
+  }
+
+  @Test
+  void aStallUnderADiskThatIsNotVirtioIsFoundByARead() throws IOException {
+    importImage(from, "web", expected);
+    boot(",conf=" + ceph.config, "ide-hd");
+    var web = new RbdImage(from.login(), from.settings().pool() + "/web");
+    var disks =
+        UnqueuedDisks.find(pair.qmp(), new ImageDescriptions(_ -> List.of(), () -> List.of(web)));
+    assertThat(disks.leaves()).extracting(leaf -> leaf.path("drv").asText()).containsExactly("rbd");
+
+    ceph.signalOsd("STOP");
+    try (Closeable _ = () -> ceph.signalOsd("CONT")) {
+      await().atMost(Duration.ofMinutes(1)).until(() -> !disks.answer());
+    }
+    await().atMost(Duration.ofMinutes(1)).until(disks::answer);
+  }
+
   @Test
   void aShutOffGuestsImageMovesWithWhatWasWrittenSinceItsSeed() throws IOException {
     shutOffOnImage();
@@ -253,8 +286,21 @@ final class RbdMovesIT {
     }
   }
 
+  @Test
+  void aShutOffGuestsImageThatEndsWithinASectorMoves() throws IOException {
+    expected[DISK_BYTES - 101] = 7;
+    shutOffOn(Arrays.copyOf(expected, DISK_BYTES - 100));
+    pair.seed();
+    pair.copy(1);
+    assertWhole();
+  }
+
   private void shutOffOnImage() throws IOException {
-    importImage(from, "web", expected);
+    shutOffOn(expected);
+  }
+
+  private void shutOffOn(byte[] content) throws IOException {
+    importImage(from, "web", content);
     pair.kill();
     pair.whileShutOff.add(from.settings().diskOf("web"));
     pair.copyOnly(pair.source.movableDisks(VM).getFirst().getName(), "from", "to");
@@ -290,6 +336,18 @@ final class RbdMovesIT {
     pair.destination.end(pair.transfer);
     assertThat(names(to)).isEmpty();
     assertThat(to.trash()).isEmpty();
+  }
+
+  @Test
+  void aSeedOfWhichSomebodyHasTakenASnapshotEndsInTheTrash() throws IOException {
+    bootOnImage();
+    pair.seed();
+    ceph.run("rbd snap create %s/%s@nightly".formatted(to.settings().pool(), names(to)));
+
+    pair.destination.end(pair.transfer);
+
+    assertThat(names(to)).isEmpty();
+    assertThat(to.trash()).hasSize(1);
   }
 
   @Test
@@ -481,11 +539,15 @@ final class RbdMovesIT {
   }
 
   private void boot(String options) throws IOException {
+    boot(options, "scsi-hd");
+  }
+
+  private void boot(String options, String device) throws IOException {
     pair.kill();
     pair.boot(
         "-blockdev rbd,node-name=rbd,pool=vms,namespace=from%d,image=web%s,server.0.host=%s,server.0.port=6789"
             .formatted(tests, options, ceph.monitorAddress),
-        "-device scsi-hd,id=rbd,drive=rbd");
+        "-device %s,id=rbd,drive=rbd".formatted(device));
   }
 
   private void write(int at) throws IOException {

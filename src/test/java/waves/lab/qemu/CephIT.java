@@ -1,5 +1,6 @@
 package waves.lab.qemu;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
@@ -21,6 +22,7 @@ import waves.agent.bare.QemuDriver;
 import waves.agent.ceph.CephLogin;
 import waves.agent.ceph.ClusterMap;
 import waves.agent.hypervisor.DiskMoves;
+import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.HostStorage;
@@ -99,6 +101,7 @@ final class CephIT {
       URI uri = withDiskFolder(LibvirtHosts.uri(root, HOST));
       try (Hypervisor agent = attach(uri)) {
         assertListingsOutlastAStall(agent);
+        assertAMoveThatBeginsInAStallLeavesQemuAlone(agent);
       }
       String pool =
           "&store=ceph:rbd:vms,mon=%s,conf=%s&only=".formatted(ceph.monitorAddress, ceph.config);
@@ -155,6 +158,37 @@ final class CephIT {
       assertThat(agent.capability(DiskMoves.class).orElseThrow().writtenBytes(VM)).isNotEmpty();
     } finally {
       ceph.signalOsd("CONT");
+    }
+  }
+
+  /** The cluster stops while the destination starts its QEMU. */
+  private static void assertAMoveThatBeginsInAStallLeavesQemuAlone(Hypervisor agent)
+      throws IOException {
+    Handshake handshake = agent.capability(Handshake.class).orElseThrow();
+    var _ = handshake.describe(VM);
+    handshake.accept(VM, "{\"cookie\": \"\", \"digest\": \"\"}".getBytes(UTF_8));
+    DiskMoves moves = agent.capability(DiskMoves.class).orElseThrow();
+    assertThat(moves.mayStall(VM)).isTrue();
+    ceph.signalOsd("STOP");
+    try {
+      await().atMost(Duration.ofMinutes(1)).until(() -> !answers(moves));
+      assertThatIOException()
+          .isThrownBy(() -> agent.startSending(VM, 1))
+          .withMessageContaining("the Ceph image vms/web does not answer");
+      assertThat(moves.writtenBytes(VM)).isNotEmpty();
+    } finally {
+      ceph.signalOsd("CONT");
+    }
+    await().atMost(Duration.ofMinutes(1)).until(() -> answers(moves));
+    agent.settle(VM, 1, Ending.STAYED);
+  }
+
+  private static boolean answers(DiskMoves moves) throws IOException {
+    try {
+      moves.requireStorageAnswers(VM);
+      return true;
+    } catch (StorageProbe.Stalled stalled) {
+      return false;
     }
   }
 

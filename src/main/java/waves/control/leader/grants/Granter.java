@@ -131,6 +131,7 @@ public final class Granter {
 
   private Order order(LeaderAttempt flight, double nowS) {
     double stopForS = flight.switchover.stopForS(nowS);
+    boolean prepareStop = flight.switchover.notice.stands(nowS);
     boolean copy = flight.leasedBytesPerS() > 0 && !flight.lease.isYielding();
     double throttle = flight.grantedThrottle();
     flight.throttled |= throttle > 0;
@@ -148,6 +149,7 @@ public final class Granter {
         || last.getDiskBytesPerS() != flight.diskBytesPerS
         || last.getNearBytes() != flight.markBytes()
         || last.getMayBeReady() != flight.lastCall.hasBegun()
+        || last.getPrepareStop() != prepareStop
         || last.getStopForS() != stopForS) {
       Order.Builder order =
           Order.newBuilder()
@@ -164,6 +166,7 @@ public final class Granter {
               .setHandsOn(stopForS > 0 && flight.commitsAlone())
               .setAsksFirst(stopForS > 0 && flight.lastCall.isOrdered())
               .setMayBeReady(flight.lastCall.hasBegun())
+              .setPrepareStop(prepareStop)
               .setStopForS(stopForS);
       for (LaneLease lane : flight.lease.lanes) {
         if (lane.stated != null) {

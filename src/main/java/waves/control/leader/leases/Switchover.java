@@ -33,6 +33,8 @@ public final class Switchover {
     ORDERED
   }
 
+  public final StopNotice notice = new StopNotice();
+
   private State state = State.RUNNING;
   private boolean deciding;
   private double fitAtS = LeaderAttempt.NEVER;

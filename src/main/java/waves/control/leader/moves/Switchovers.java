@@ -17,6 +17,7 @@ import waves.control.leader.leases.LastCall;
 import waves.control.leader.leases.LeaderAttempt;
 import waves.control.leader.leases.Leases;
 import waves.control.leader.leases.Session;
+import waves.control.leader.leases.StopNotice;
 import waves.control.leader.log.SubmittedEntries;
 import waves.control.ledger.Admissions;
 import waves.control.ledger.Journeys;
@@ -329,7 +330,7 @@ public final class Switchovers {
       defer(unit, false, nowS);
       return nowS + WINDOW_POLL_S;
     }
-    if (rightOfWay.clearAhead(unit, limitS, nowS)) {
+    if (awaitsSources(unit, nowS) || rightOfWay.clearAhead(unit, limitS, nowS)) {
       return nowS + TURN_POLL_S;
     }
     double copyS = unit.stream().mapToDouble(this::finalCopyS).max().orElseThrow();
@@ -347,6 +348,22 @@ public final class Switchovers {
     order(unit, allowedS, nowS);
     rightOfWay.stopping(unit, nowS);
     return nowS + allowedS;
+  }
+
+  /** Gives notice to the sources that have work to end first, and returns whether to wait. */
+  private boolean awaitsSources(List<LeaderAttempt> unit, double nowS) {
+    boolean anyHasWork =
+        unit.stream().anyMatch(flight -> flight.reports.progress().getUnprepared());
+    boolean waits = false;
+    for (LeaderAttempt flight : unit) {
+      StopNotice notice = flight.switchover.notice;
+      boolean stood = notice.stands(nowS);
+      waits |= notice.holdsBack(flight.reports.progress().getUnprepared(), anyHasWork, nowS);
+      if (!stood && notice.stands(nowS)) {
+        toGrant.add(flight.sender);
+      }
+    }
+    return waits;
   }
 
   private void order(List<LeaderAttempt> unit, double allowedS, double nowS) {
