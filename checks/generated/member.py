@@ -95,7 +95,7 @@ class Member(Guest):
         found = {attributes(tree, "memory").get("file", "") for tree in trees}
         disks = [disk for tree in trees for disk in tree.findall(".//devices/disk")]
         found |= {source.get("file", "") for disk in disks for source in disk.iter("source")}
-        for path in {self.path_of(disk) for disk in disks if attributes(disk, "driver").get("type") == "qcow2"}:
+        for path in {self.path_of(disk) for disk in disks if attributes(disk, "driver").get("type") == "qcow2"} - {""}:
             found.update(self.headers(path))
         return found - {""}
 
