@@ -9,4 +9,4 @@ steps wait for any other task to end. A rollback after a reset now runs whole, w
 
 **Test.** `checks/nova unrecorded`.
 
-**Open.** A soft deletion, which was not tried, is not passed on to the destination.
+A soft deletion follows the guest too. `checks/nova soft-delete early-restore restore-before-abort` tests that for live migrations, and `checks/nova --local restore-cold` for [cold ones](restored-shut-off-server-never-starts.md).

@@ -7,7 +7,7 @@ import contextlib
 from typing import Any
 
 from nova import exception, objects
-from nova.compute import task_states
+from nova.compute import task_states, vm_states
 
 from .hooks import peer
 from .records import FAILED, Records, later_migrations, require_answer
@@ -20,6 +20,7 @@ class ColdRecords(Records):
         manager = self._manager
         if not self._landed:
             cancel(manager, context, data.migration, 'cancelled', data)
+            self._start_if_restored(context)
             return
         migration = objects.Migration.get_by_id(context, data.migration.id)
         if any(later.status not in FAILED for later in later_migrations(context, migration)):
@@ -31,6 +32,15 @@ class ColdRecords(Records):
             self._clear_source(context, instance, migration, data)
         manager._delete_allocation_after_move(context, instance, migration)
         _release(manager, instance, task_states.RESIZE_MIGRATED)
+        self._start_if_restored(context)
+
+    def _start_if_restored(self, context: Any) -> None:
+        """Nova starts a soft-deleted server when it is restored, which had to wait while an attempt held the offer."""
+        instance = self._instance(context) if self._to_boot else None
+        if instance and instance.vm_state == vm_states.ACTIVE and instance.task_state in (None, task_states.POWERING_ON):
+            instance.task_state = task_states.POWERING_ON
+            instance.save(expected_task_state=[None, task_states.POWERING_ON])
+            self._manager.compute_rpcapi.start_instance(context, instance)
 
     def _hand_over(self, context: Any, instance: Any, migration: Any) -> None:
         """The record names the destination even while that is down, since only it has the server's disks."""

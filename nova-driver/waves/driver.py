@@ -9,13 +9,14 @@ from nova.virt import event as events
 from nova.virt.libvirt import driver, imagebackend
 from oslo_log import log
 
-from . import disks, forgotten, leftovers, pool
+from . import disks, forgotten, glance, leftovers
 from .cold_destination import ColdDestination
 from .cold_records import ColdRecords
 from .cold_source import COLD, ColdSource
 from .destination import GUARD, Destination
 from .hooks import around
 from .offer import Offer, announce, is_from_waves
+from .pool import Pool
 from .ports import plug_until_active
 from .records import Records, save
 from .source import Source
@@ -28,12 +29,13 @@ class WavesDriver(driver.LibvirtDriver):
     """It decides nothing. A migration that waves has neither booked nor asked for takes Nova's own path."""
 
     def init_host(self, host: str) -> None:
-        pool.forget()
+        self._pool = Pool(self.image_backend.backend())
         super().init_host(host)
         self._manager = self.virtapi._compute
         self._source = Source(self._manager)
         self._destination = Destination(self._manager)
         self._cold = (ColdSource(self._manager, self._follow), ColdDestination(self._manager))
+        glance.hook(self)
         if self.image_backend.backend() is imagebackend.Qcow2:
             around(self.image_cache_manager, '_remove_old_enough_file', disks.remove_unless_needed)
         self._to_boot: set[str] = set()
@@ -47,7 +49,7 @@ class WavesDriver(driver.LibvirtDriver):
     def update_provider_tree(self, provider_tree: Any, nodename: str, allocations: Any = None) -> None:
         super().update_provider_tree(provider_tree, nodename, allocations)
         provider_tree.add_traits(nodename, GUARD, COLD)
-        pool.tell()
+        self._pool.tell_cluster()
 
     def live_migration(self, context: Any, instance: Any, dest: str, post_method: Any, recover_method: Any,
                        block_migration: bool = False, migrate_data: Any = None) -> None:

@@ -3,6 +3,7 @@
 Nova would delete whatever has the server's name. But hosts may share their folders, so by the time of a rollback that
 can hold the disks of a guest which has since moved to a neighbour.
 """
+import contextlib
 import os
 import pathlib
 import shutil
@@ -26,7 +27,8 @@ def take_over(context: Any, uuid: str, migrate_data: Any, empty_images: list[str
                 return
             os.close(os.open(MARK + migrate_data.migration.uuid, os.O_CREAT | os.O_WRONLY, 0o644, dir_fd=folder))
         for name in empty_images:
-            os.unlink(name, dir_fd=folder)
+            with contextlib.suppress(FileNotFoundError):  # Nova makes none on a backing file that it could not fetch.
+                os.unlink(name, dir_fd=folder)
     finally:
         os.close(folder)
 

@@ -30,6 +30,7 @@ import waves.agent.storage.Volumes;
   @Type(NoNewerCpu.class),
   @Type(SameDiskFolder.class),
   @Type(CardOffload.class),
+  @Type(NovaFindsDisks.class),
   @Type(SameNovaPool.class)
 })
 sealed interface Need
@@ -47,6 +48,7 @@ sealed interface Need
         NoNewerCpu,
         SameDiskFolder,
         CardOffload,
+        NovaFindsDisks,
         SameNovaPool {
   /** The host that is asked. */
   record Host(

@@ -82,6 +82,7 @@ record Needs(Need.Host source, Domain domain, List<Belonging> carried) {
       needs.addAll(ofItsHardware());
     }
     novasPool.ifPresent(needs::add);
+    needs.addAll(NovaFindsDisks.of(Xml.parse(source.libvirt().xml(domain, 0))));
     if (Offer.isNeededFor(definitions.getFirst())) {
       // Its control plane provides the rest once the move is booked, but for a local config drive.
       for (Relocation.Chain chain : Relocation.Chain.all(domain, source.libvirt(), diskFolders)) {

@@ -98,11 +98,8 @@ final class Reception {
       check.admitToRead(backing);
     }
     requireAllThatItNeeds(live, host);
-    if (SameNovaPool.objectionToFiles(Xml.parse(description.begun().xml()), host.offers())
-            .orElse(null)
-        instanceof String why) {
-      throw GuestRefusedException.because(vm, why);
-    }
+    // The destination finds these needs by itself, so that sources of earlier releases are covered.
+    requireMet(List.copyOf(NovaFindsDisks.of(Xml.parse(description.begun().xml()))), host);
     Domain present = libvirt.find(vm).orElse(null);
     if (present != null) {
       requireHarmless(present);

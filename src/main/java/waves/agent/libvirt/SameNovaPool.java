@@ -1,15 +1,10 @@
 package waves.agent.libvirt;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import org.w3c.dom.Element;
 import waves.agent.ceph.RbdImage;
 import waves.agent.hypervisor.Compatibility.Way;
-import waves.site.Json;
 
 /**
  * The destination's Nova must keep instances' disks in the same RBD pool as the source's. Nova
@@ -17,14 +12,11 @@ import waves.site.Json;
  * definition from its host's own settings at each start. In another cluster it would find no disk,
  * and make a fresh one from the instance's image.
  *
- * <p>Each host's driver writes its own cluster and pool to a file for the agent.
- *
  * @param fsid the cluster's, or empty if the driver has not said
  * @param pool empty if that Nova does not keep disks in Ceph
  */
 record SameNovaPool(String fsid, String pool) implements Need {
   private static final SameNovaPool UNTOLD = new SameNovaPool("", "?");
-  private static final String UPGRADE = "upgrade waves-nova there, and restart nova-compute";
 
   /** Cinder's volumes give no need, since their addresses come from Cinder on every host. */
   static Optional<Need> of(Element domain, HostOffers offers) throws IOException {
@@ -37,33 +29,10 @@ record SameNovaPool(String fsid, String pool) implements Need {
         : Optional.empty();
   }
 
-  /**
-   * Why this host cannot take a guest whose instance disks are files. The destination judges that
-   * by itself, so that the sources of earlier releases are covered too.
-   */
-  static Optional<String> objectionToFiles(Element domain, HostOffers offers) throws IOException {
-    String ofInstance = ".*/" + Pattern.quote(Xml.text(domain, "uuid")) + "/disk[^/]*";
-    if (!Offer.isNeededFor(domain)
-        || DomainDisks.of(domain).stream()
-            .noneMatch(
-                disk -> disk.hasPath() && !disk.readOnly() && disk.name().matches(ofInstance))) {
-      return Optional.empty();
-    }
-    SameNovaPool here = read(offers);
-    return here.fsid.isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            "the guest's disks are files, but at its next start Nova would look for them in %s. Choose a host whose Nova has the source's images_type"
-                .formatted(here.place()));
-  }
-
   private static SameNovaPool read(HostOffers offers) throws IOException {
-    try {
-      JsonNode told = Json.MAPPER.readTree(Files.readAllBytes(offers.folder().resolve(".pool")));
-      return new SameNovaPool(told.path("fsid").asText(), told.path("pool").asText());
-    } catch (NoSuchFileException earlierDriver) {
-      return UNTOLD;
-    }
+    return NovaStorage.read(offers)
+        .map(told -> new SameNovaPool(told.fsid(), told.pool()))
+        .orElse(UNTOLD);
   }
 
   @Override
@@ -92,9 +61,11 @@ record SameNovaPool(String fsid, String pool) implements Need {
       return Optional.of(
           "the source's Nova has not said which Ceph cluster has the guest's disks: check its"
               + " images_type, or "
-              + UPGRADE);
+              + NovaStorage.UPGRADE);
     } else if (here.equals(UNTOLD)) {
-      return Optional.of("its Nova has not said where it keeps disks: " + UPGRADE);
+      return Optional.of("its Nova has not said where it keeps disks: " + NovaStorage.UPGRADE);
+    } else if (here.fsid.isEmpty() && !here.pool.isEmpty()) {
+      return Optional.of("its Nova has not reached Ceph since nova-compute started");
     }
     return equals(here)
         ? Optional.empty()
@@ -106,6 +77,6 @@ record SameNovaPool(String fsid, String pool) implements Need {
   private String place() {
     return pool.isEmpty()
         ? "its folder of instances"
-        : "the pool %s of the Ceph cluster %s".formatted(pool, fsid);
+        : NovaStorage.poolWords(pool, fsid);
   }
 }

@@ -43,20 +43,6 @@ final class SameNovaPoolTest {
     assertThat(needOf("volumes/volume-" + UUID, nova("a", "vms"))).isEmpty();
   }
 
-  @Test
-  void aRootDiskThatIsAFileMayNotGoToANovaThatKeepsDisksInCeph() throws IOException {
-    Element domain =
-        definition(
-            "<disk type='file'><source file='/var/lib/nova/instances/%s/disk'/></disk>"
-                .formatted(UUID));
-
-    assertThat(SameNovaPool.objectionToFiles(domain, nova("a", "vms")).orElseThrow())
-        .contains("would look for them in the pool vms of the Ceph cluster a");
-    assertThat(SameNovaPool.objectionToFiles(domain, nova("", ""))).isEmpty();
-    assertThat(SameNovaPool.objectionToFiles(domain, new HostOffers(root))).isEmpty();
-    assertThat(SameNovaPool.objectionToFiles(onRbd(ROOT_DISK), nova("a", "vms"))).isEmpty();
-  }
-
   private static Element definition(String disk) throws IOException {
     return Xml.parse(
         """
