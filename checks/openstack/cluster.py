@@ -19,6 +19,11 @@ class Wrong(Exception):
     pass
 
 
+def require(holds, what):
+    if not holds:
+        raise Wrong(what)
+
+
 def until(what, test, every=0.5, seconds=PATIENCE_S):
     end = time.monotonic() + seconds
     while not (result := test()):

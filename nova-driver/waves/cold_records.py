@@ -37,9 +37,10 @@ class ColdRecords(Records):
     def _start_if_restored(self, context: Any) -> None:
         """Nova starts a soft-deleted server when it is restored, which had to wait while an attempt held the offer."""
         instance = self._instance(context) if self._to_boot else None
-        if instance and instance.vm_state == vm_states.ACTIVE and instance.task_state in (None, task_states.POWERING_ON):
+        free = [None, task_states.POWERING_ON]
+        if instance and instance.vm_state == vm_states.ACTIVE and instance.task_state in free:
             instance.task_state = task_states.POWERING_ON
-            instance.save(expected_task_state=[None, task_states.POWERING_ON])
+            instance.save(expected_task_state=free)
             self._manager.compute_rpcapi.start_instance(context, instance)
 
     def _hand_over(self, context: Any, instance: Any, migration: Any) -> None:

@@ -46,7 +46,7 @@ public interface ControlPlane {
         }
 
         @Override
-        public Map<String, Standing> keepEmpty(
+        public Map<String, Vacancy> keepEmpty(
             Set<String> hosts, Set<String> closed, Set<String> off) {
           return Map.of();
         }
@@ -82,15 +82,27 @@ public interface ControlPlane {
   Standing closeHosts(Set<String> hosts) throws IOException;
 
   /**
-   * Finds which of these hosts have no guest and get none, and bars those against late orders.
+   * Finds which of these hosts run no guest and get none, and bars those against late orders.
    *
    * @param closed as it has just been given to {@link #closeHosts}
    * @param off those that were declared off, whose guests the control plane may still think alive
-   * @return by host, done if that holds, pending if a guest runs there or may come, and nothing if
-   *     it has yet to find out. Each reason names its host.
+   * @return by host, and nothing for a host of which it has yet to find out
    */
-  Map<String, Standing> keepEmpty(Set<String> hosts, Set<String> closed, Set<String> off)
+  Map<String, Vacancy> keepEmpty(Set<String> hosts, Set<String> closed, Set<String> off)
       throws IOException;
+
+  /**
+   * What the control plane has on a host that is to be empty.
+   *
+   * @param standing pending if a guest runs there or may come. Its reason names the host.
+   * @param idle the guests that it has there though they do not run, by their hypervisor's names.
+   *     Each occupies the host unless the operator has left it there.
+   */
+  record Vacancy(Standing standing, Set<String> idle) {
+    public static Vacancy of(Standing standing) {
+      return new Vacancy(standing, Set.of());
+    }
+  }
 
   /**
    * How things stand after a call.

@@ -1,5 +1,6 @@
 package waves.simulation;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -249,7 +250,7 @@ final class SimulatedControlPlane implements ControlPlane {
 
   /** It puts a guest on a host only by a booked move, or a build. */
   @Override
-  public Map<String, Standing> keepEmpty(
+  public Map<String, Vacancy> keepEmpty(
       Set<String> hosts, Set<String> keptClosed, Set<String> off) {
     Map<String, Standing> found = new HashMap<>();
     hosts.forEach(host ->
@@ -258,7 +259,7 @@ final class SimulatedControlPlane implements ControlPlane {
         .filter(Migration::isActive)
         .map(one -> one.booking.getDestination())
         .forEach(host -> found.replace(host, Standing.pending("a move is bound for " + host)));
-    return found;
+    return Maps.transformValues(found, Vacancy::of);
   }
 
   /** As {@link waves.control.host.HostEffects#keepBookings}. */

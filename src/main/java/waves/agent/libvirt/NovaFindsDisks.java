@@ -33,8 +33,12 @@ record NovaFindsDisks(String kind, String place) implements Need {
     String uuid = Pattern.quote(Xml.text(domain, "uuid"));
     String name = "disk(?!\\.config)[^/]*";
     for (Element disk : DomainDisks.elements(domain)) {
-      Matcher file = Pattern.compile("(.+)/" + uuid + "/" + name).matcher(Xml.attribute(disk, "source", "file"));
-      Matcher volume = Pattern.compile("/dev/([^/]+)/" + uuid + "_" + name).matcher(Xml.attribute(disk, "source", "dev"));
+      Matcher file =
+          Pattern.compile("(.+)/" + uuid + "/" + name)
+              .matcher(Xml.attribute(disk, "source", "file"));
+      Matcher volume =
+          Pattern.compile("/dev/([^/]+)/" + uuid + "_" + name)
+              .matcher(Xml.attribute(disk, "source", "dev"));
       if (file.matches()) {
         String format = Xml.attribute(disk, "driver", "type");
         needs.add(new NovaFindsDisks(format.isEmpty() ? "raw" : format, file.group(1)));

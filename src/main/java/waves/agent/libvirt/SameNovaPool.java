@@ -75,8 +75,6 @@ record SameNovaPool(String fsid, String pool) implements Need {
   }
 
   private String place() {
-    return pool.isEmpty()
-        ? "its folder of instances"
-        : NovaStorage.poolWords(pool, fsid);
+    return pool.isEmpty() ? "its folder of instances" : NovaStorage.poolWords(pool, fsid);
   }
 }

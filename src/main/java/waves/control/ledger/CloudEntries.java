@@ -9,6 +9,7 @@ record CloudEntries(Ledger ledger, AttemptEntries moves, Presences presences) {
   void apply(CloudChanges changes) {
     Fleet fleet = ledger.fleet();
     long before = fleet.cloud().planRevision();
+    new IdleServers(ledger).follow(changes);
     fleet.cloud().apply(changes);
     if (fleet.cloud().planRevision() == before) {
       return;

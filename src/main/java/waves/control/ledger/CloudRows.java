@@ -6,6 +6,8 @@ import static waves.control.ledger.tables.NotLogged.Reason.LOCAL;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultimap;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -61,6 +63,10 @@ public final class CloudRows {
   @NotLogged(INDEX)
   private final Set<String> busy = new TreeSet<>();
 
+  /** By host. */
+  @NotLogged(INDEX)
+  private final SetMultimap<String, String> idle = TreeMultimap.create();
+
   CloudRows(Tables tables) {
     vms =
         tables.logged(
@@ -112,6 +118,16 @@ public final class CloudRows {
   /** The guests for which the control plane has a task under way. */
   List<CloudVm> busy() {
     return busy.stream().map(vms::get).toList();
+  }
+
+  /** The guests that the control plane has on that host, and that do not run there. */
+  List<CloudVm> idleOn(String host) {
+    return idle.get(host).stream().map(vms::get).toList();
+  }
+
+  /** A guest with a task may be on its way to or from a host, for which its booking answers. */
+  static boolean isIdle(CloudVm vm) {
+    return (vm.getStopped() || vm.getFailed()) && vm.getTask().isEmpty();
   }
 
   /** Whether the VM needs a booking. Any guest on a host of the cloud may be one not listed yet. */
@@ -246,10 +262,14 @@ public final class CloudRows {
     if (old != null) {
       uuids.remove(plain(old.getUuid()));
       busy.remove(old.getName());
+      idle.remove(old.getHost(), old.getName());
     }
     if (next != null) {
       uuids.add(plain(next.getUuid()));
       FleetIndex.list(busy, next.getName(), !next.getTask().isEmpty());
+      if (isIdle(next)) {
+        idle.put(next.getHost(), next.getName());
+      }
     }
   }
 

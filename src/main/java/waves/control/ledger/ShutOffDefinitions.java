@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.CloudVm;
@@ -54,7 +55,10 @@ public record ShutOffDefinitions(Ledger ledger) {
     return read.build();
   }
 
-  /** The host's shut-off VMs that no move will take away, by its listing or else by the log. */
+  /**
+   * The host's shut-off VMs that no move will take away, by its listing or else by the log. They
+   * include the {@linkplain IdleServers servers} of which only a control plane knows.
+   */
   public List<String> staying(String host, @Nullable Listing listing) {
     Listing known =
         listing != null && listing.getAnswered()
@@ -62,7 +66,8 @@ public record ShutOffDefinitions(Ledger ledger) {
             : Listing.newBuilder().addAllShutOff(ledger.agent(host).getShutOffList()).build();
     Set<String> rows = ledger.fleet().residents(host);
     Set<String> leftovers = leftovers(host, known);
-    return known.getShutOffList().stream()
+    return Stream.concat(known.getShutOffList().stream(), new IdleServers(ledger).on(host).stream())
+        .distinct()
         .filter(vm -> !rows.contains(vm) && !leftovers.contains(vm))
         .toList();
   }
@@ -177,6 +182,11 @@ public record ShutOffDefinitions(Ledger ledger) {
         && Namesakes.isOther(known, guest)) {
       return "another VM named %s, with a different UUID, is or was on %s; rename one of them"
           .formatted(vm, known.host().name());
+    } else if (new IdleServers(ledger).has(host, vm)
+        && !(listing == null ? ledger.agent(host).getShutOffList() : listing.getShutOffList())
+            .contains(vm)) {
+      return "its control plane has %s on %s, where it has no definition, as after a failed start; start, hard-reboot or delete it there"
+          .formatted(vm, host);
     } else if (doubt(host, vm, definers) instanceof String doubt) {
       return doubt;
     }

@@ -203,7 +203,11 @@ public record ShutOffVms(Ledger ledger) {
   }
 
   private List<String> named(Leave command, String host) {
-    return ledger.agent(host).getShutOffList().stream()
+    Set<String> rows = ledger.fleet().residents(host);
+    return Stream.concat(
+            ledger.agent(host).getShutOffList().stream(),
+            new IdleServers(ledger).on(host).stream().filter(vm -> !rows.contains(vm)))
+        .distinct()
         .filter(vm -> command.getHostsList().contains(host) || command.getVmsList().contains(vm))
         .toList();
   }

@@ -24,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -43,7 +44,7 @@ import waves.site.imports.OpenStack;
 /**
  * Reads a cloud's inventory, and then follows it. The importer does the mapping, from lists in the
  * form that the {@code openstack} client prints. One thread follows it, and any may ask {@link
- * #providerOf} and {@link #isCurrent}.
+ * #providerOf}, {@link #has} and {@link #isCurrent}.
  */
 public final class CloudInventory implements CloudFollower.Source {
   private static final Duration HOSTS_EVERY = Duration.ofSeconds(20);
@@ -63,7 +64,7 @@ public final class CloudInventory implements CloudFollower.Source {
   private final Ticker ticker;
 
   /** The rows that were given out, by the server's id and the host's name. */
-  private final Map<String, CloudVm> vms = new HashMap<>();
+  private final Map<String, CloudVm> vms = new ConcurrentHashMap<>();
 
   private final Map<String, CloudHost> hosts = new HashMap<>();
 
@@ -93,6 +94,11 @@ public final class CloudInventory implements CloudFollower.Source {
   /** The host's UUID in Placement, if that has been read. */
   @Nullable String providerOf(String host) {
     return providers.get(host);
+  }
+
+  /** Whether that server was on that host when the servers were last read. */
+  boolean has(String id, String host) {
+    return vms.get(id) instanceof CloudVm vm && vm.getHost().equals(host);
   }
 
   /** Whether the servers were read a moment ago. */
@@ -244,6 +250,7 @@ public final class CloudInventory implements CloudFollower.Source {
         .setHost(server.host())
         .setStopped(!guest.live() || server.isShutOff())
         .setShutOff(server.isShutOff())
+        .setFailed(server.hasFailed())
         .build();
   }
 

@@ -119,7 +119,7 @@ public final class Nova implements Cloud {
   }
 
   @Override
-  public Map<String, Standing> keepEmpty(Set<String> hosts, Set<String> closed, Set<String> off)
+  public Map<String, Vacancy> keepEmpty(Set<String> hosts, Set<String> closed, Set<String> off)
       throws IOException {
     return vacancies.keep(hosts, closed, off);
   }

@@ -7,6 +7,7 @@ import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,8 @@ record Server(
     List<String> macs,
     JsonNode flavor) {
   static final String DOMAIN = "OS-EXT-SRV-ATTR:instance_name";
+  private static final Set<String> AT_REST =
+      Set.of("stopped", "suspended", "shelved", "soft-delete");
   private static final Interner<JsonNode> FLAVORS = Interners.newWeakInterner();
 
   static Server of(JsonNode json) {
@@ -93,6 +96,16 @@ record Server(
   /** It stays so during a cold migration, for which Nova shows another status. */
   boolean isShutOff() {
     return vmState.equals("stopped");
+  }
+
+  /** Whether it is in error, or does not run though Nova means it to. */
+  boolean hasFailed() {
+    return vmState.equals("error") || (vmState.equals("active") && !running && task.isEmpty());
+  }
+
+  /** Whether Nova takes it for a guest that runs or is paused, as it still does on a dead host. */
+  boolean hadMemory() {
+    return !AT_REST.contains(vmState);
   }
 
   Hypervisors.Size size() {

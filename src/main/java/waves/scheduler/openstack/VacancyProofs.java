@@ -1,5 +1,6 @@
 package waves.scheduler.openstack;
 
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
 import static waves.scheduler.openstack.CloudClient.Service.NOVA;
 import static waves.scheduler.openstack.CloudClient.Service.PLACEMENT;
 
@@ -10,12 +11,15 @@ import com.google.common.base.Ticker;
 import com.google.common.collect.ImmutableSet;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import waves.control.ControlPlane.Standing;
+import waves.control.ControlPlane.Vacancy;
 import waves.scheduler.openstack.ComputeServices.Compute;
 
 /**
@@ -34,10 +38,16 @@ final class VacancyProofs {
    *
    * @param generation of its provider, which rises with each claim
    * @param hasServers a stopped server starts with no claim, which only the inventory then shows
+   * @param idle the servers that Nova has there, and that do not run
    */
-  private record Look(long number, long generation, boolean hasServers, Standing standing) {}
+  private record Look(
+      long number, long generation, boolean hasServers, Standing standing, List<Server> idle) {
+    Vacancy vacancy() {
+      return new Vacancy(standing, idle.stream().map(Server::domain).collect(toImmutableSet()));
+    }
+  }
 
-  private static final Look NEVER = new Look(0, -1, false, Standing.pending(""));
+  private static final Look NEVER = new Look(0, -1, false, Standing.pending(""), List.of());
 
   private final CloudClient cloud;
   private final Ticker ticker;
@@ -56,38 +66,41 @@ final class VacancyProofs {
   }
 
   /** As {@link waves.control.ControlPlane#keepEmpty}. */
-  synchronized Map<String, Standing> keep(Set<String> hosts, Set<String> closed, Set<String> nowOff)
+  synchronized Map<String, Vacancy> keep(Set<String> hosts, Set<String> closed, Set<String> nowOff)
       throws IOException {
     Map<String, Compute> computes = services.recent();
     Map<String, Long> generations = Hypervisors.generations(cloud);
     Stopwatch spent = Stopwatch.createStarted(ticker);
-    Map<String, Standing> found = new HashMap<>();
+    Map<String, Vacancy> found = new HashMap<>();
     looks.keySet().retainAll(hosts);
     looks.keySet().removeIf(host -> off.contains(host) && !nowOff.contains(host));
     off = nowOff;
     for (String host :
         hosts.stream().sorted(Comparator.comparingLong(one -> last(one).number())).toList()) {
       if (!(computes.get(host) instanceof Compute compute)) {
-        found.put(host, ofStranger(host, computes.keySet()));
+        found.put(host, Vacancy.of(ofStranger(host, computes.keySet())));
       } else if (!compute.isKnown()) {
         found.put(
             host,
-            Standing.pending("%s may have servers: %s".formatted(host, ComputeServices.CELL_DOWN)));
+            Vacancy.of(
+                Standing.pending(
+                    "%s may have servers: %s".formatted(host, ComputeServices.CELL_DOWN))));
       } else if (compute.enabled()
           || (!closed.contains(host) && (compute.isDrained() || !isOff(compute)))) {
         found.put(
             host,
-            Standing.pending(
-                closed.contains(host)
-                    ? host + " is not yet disabled in Nova"
-                    : "Nova may put servers on %s; drain it".formatted(host)));
+            Vacancy.of(
+                Standing.pending(
+                    closed.contains(host)
+                        ? host + " is not yet disabled in Nova"
+                        : "Nova may put servers on %s; drain it".formatted(host))));
       } else if (inventory.providerOf(host) instanceof String provider
           && generations.get(provider) instanceof Long generation) {
         if (isStillEmpty(compute, generation)) {
-          found.put(host, Standing.DONE);
+          found.put(host, last(host).vacancy());
         } else if (spent.elapsed().compareTo(LOOK_FOR) < 0) {
           looks.put(host, lookAndMark(compute, provider, generation));
-          found.put(host, last(host).standing());
+          found.put(host, last(host).vacancy());
         }
       }
     }
@@ -103,7 +116,9 @@ final class VacancyProofs {
     return last.standing().equals(Standing.DONE)
         && last.generation() == generation
         && !needsMark(compute)
-        && (!last.hasServers() || inventory.isCurrent());
+        && (!last.hasServers() || inventory.isCurrent())
+        // The deletion of a server leaves the generation as it is.
+        && last.idle().stream().allMatch(server -> inventory.has(server.id(), compute.host()));
   }
 
   /** A host that Nova does not have is none of its business, unless it is only misnamed. */
@@ -133,7 +148,7 @@ final class VacancyProofs {
     } catch (IOException e) {
       String why =
           "what Nova has on %s cannot be read: %s".formatted(compute.host(), e.getMessage());
-      return new Look(++count, generation, true, Standing.cannotMend(why));
+      return new Look(++count, generation, true, Standing.cannotMend(why), List.of());
     }
   }
 
@@ -144,7 +159,8 @@ final class VacancyProofs {
                 .get(PLACEMENT, "/resource_providers/" + provider + "/allocations")
                 .required("allocations")
                 .fieldNames());
-    Standing standing = judge(compute, consumers);
+    List<Server> idle = new ArrayList<>();
+    Standing standing = judge(compute, consumers, idle);
     if (standing.equals(Standing.DONE)
         && !isOff(compute)
         && !Hypervisors.hasTrait(cloud, provider, Hypervisors.GUARD)) {
@@ -153,7 +169,7 @@ final class VacancyProofs {
               "nothing keeps Nova's late builds off %s; install this release's waves-nova there, and restart nova-compute"
                   .formatted(compute.host()));
     }
-    return new Look(++count, generation, !consumers.isEmpty(), standing);
+    return new Look(++count, generation, !consumers.isEmpty(), standing, idle);
   }
 
   private boolean needsMark(Compute compute) {
@@ -164,8 +180,13 @@ final class VacancyProofs {
     return !compute.up() && off.contains(compute.host());
   }
 
-  /** Room that is held for nothing, or for a server that is at rest, brings no guest. */
-  private Standing judge(Compute compute, Set<String> consumers) throws IOException {
+  /**
+   * Whether a guest runs on the host or may come. Room that is held for nothing brings none.
+   *
+   * @param idle gets the host's servers that are at rest, whatever their state
+   */
+  private Standing judge(Compute compute, Set<String> consumers, List<Server> idle)
+      throws IOException {
     String host = compute.host();
     Set<String> others = new HashSet<>();
     for (String id : consumers) {
@@ -178,10 +199,11 @@ final class VacancyProofs {
         return Standing.pending(
             "Nova is at work on server %s (%s), which has room on %s"
                 .formatted(id, server.task().isEmpty() ? server.status() : server.task(), host));
-      } else if (server.host().equals(host)
-          && server.running()
-          && !isOff(compute)
-          && !server.vmState().equals("error")) {
+      } else if (!server.host().equals(host) || (isOff(compute) && server.hadMemory())) {
+        continue; // Whoever declared the host off has given up the guests that ran there.
+      } else if (!server.running() || server.vmState().equals("error")) {
+        idle.add(server);
+      } else {
         return Standing.pending("Nova has server %s running on %s".formatted(id, host));
       }
     }

@@ -61,7 +61,8 @@ final class NovaFindsDisksTest {
     Map<String, String> earlier = Map.of("fsid", "", "pool", "");
 
     assertThat(objection(file("disk", "qcow2"), earlier)).isEmpty();
-    assertThat(objection(file("disk", "raw"), earlier).orElseThrow()).contains("upgrade waves-nova");
+    assertThat(objection(file("disk", "raw"), earlier).orElseThrow())
+        .contains("upgrade waves-nova");
   }
 
   @Test
@@ -95,6 +96,7 @@ final class NovaFindsDisksTest {
   private Optional<String> objection(String disk, Map<String, String> told) throws IOException {
     Files.write(root.resolve(".pool"), Json.MAPPER.writeValueAsBytes(told));
     byte[] sent = Json.MAPPER.writeValueAsBytes(getOnlyElement(needsOf(disk)));
-    return ((NovaFindsDisks) Json.MAPPER.readValue(sent, Need.class)).objection(new HostOffers(root));
+    return ((NovaFindsDisks) Json.MAPPER.readValue(sent, Need.class))
+        .objection(new HostOffers(root));
   }
 }

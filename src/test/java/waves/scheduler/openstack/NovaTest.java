@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
 import waves.control.ControlPlane;
 import waves.control.ControlPlane.Standing;
+import waves.control.ControlPlane.Vacancy;
 import waves.control.proto.Booking;
 
 class NovaTest {
@@ -207,7 +208,8 @@ class NovaTest {
         .isEqualTo(Standing.pending("c is not yet disabled: its cell of Nova does not answer"));
     assertThat(nova.keepEmpty(hosts, hosts, Set.of()))
         .containsEntry(
-            "c", Standing.pending("c may have servers: its cell of Nova does not answer"));
+            "c",
+            Vacancy.of(Standing.pending("c may have servers: its cell of Nova does not answer")));
     assertThat(mock.writes()).isEmpty();
   }
 

@@ -11,8 +11,10 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.ControlPlane.Standing;
+import waves.control.ControlPlane.Vacancy;
 
 class VacancyProofsTest {
   @AutoClose final MockCloud mock = new MockCloud();
@@ -27,6 +29,10 @@ class VacancyProofsTest {
 
   /** What is said of that host while a is drained. */
   private Standing of(String host) throws IOException {
+    return vacancyOf(host).standing();
+  }
+
+  private Vacancy vacancyOf(String host) throws IOException {
     assertThat(nova.closeHosts(Set.of("a"))).isEqualTo(Standing.DONE);
     return requireNonNull(nova.keepEmpty(Set.of(host), Set.of("a"), off).get(host));
   }
@@ -140,6 +146,32 @@ class VacancyProofsTest {
     mock.pass(10);
 
     assertThat(of("a").why()).contains("powering-on");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "stopped,4",
+    "error,1",
+    "error,0",
+    "active,0",
+    "suspended,7",
+    "shelved,4",
+    "soft-delete,4"
+  })
+  void aServerAtRestIsNamedThoughTheInventoryLacksIt(String state, int power) throws IOException {
+    mock.boot("idle", "a").put("OS-EXT-STS:vm_state", state).put("OS-EXT-STS:power_state", power);
+
+    assertThat(vacancyOf("a").idle()).containsExactly("instance-idle");
+  }
+
+  @Test
+  void aHostThatIsOffKeepsItsStoppedServersButNotThoseThatRan() throws IOException {
+    mock.boot("crashed", "a");
+    mock.boot("idle", "a").put("OS-EXT-STS:vm_state", "stopped").put("OS-EXT-STS:power_state", 4);
+    mock.service("a").put("state", "down");
+    off = Set.of("a");
+
+    assertThat(vacancyOf("a")).isEqualTo(new Vacancy(Standing.DONE, Set.of("instance-idle")));
   }
 
   @Test

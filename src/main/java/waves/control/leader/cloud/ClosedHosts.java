@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import waves.control.ControlPlane.Standing;
+import waves.control.ControlPlane.Vacancy;
 import waves.control.leader.leases.Session;
 import waves.control.leader.storage.Finding;
 import waves.control.ledger.Bookings;
@@ -76,7 +77,7 @@ public final class ClosedHosts {
             .filter(host -> ledger.agent(host).getOff())
             .collect(ImmutableSet.toImmutableSet());
     // The call fills it, and it is read only once the call's answer has been handed over.
-    Map<String, Standing> said = new HashMap<>();
+    Map<String, Vacancy> said = new HashMap<>();
     calls.make(
         call,
         plane -> {

@@ -2,15 +2,19 @@ package waves.control.leader.cloud;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import waves.control.ControlPlane.Standing;
+import waves.control.ControlPlane.Vacancy;
 import waves.control.leader.leases.Session;
 import waves.control.leader.storage.Finding;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.ShutOffDefinitions;
+import waves.control.ledger.ShutOffVms;
 import waves.site.Host;
 
 /**
@@ -22,7 +26,7 @@ final class CloudWitness {
   static final double FRESH_S = 15;
 
   private final Ledger ledger;
-  private final Map<String, Standing> answers = new HashMap<>();
+  private final Map<String, Vacancy> answers = new HashMap<>();
   private Set<String> closed = Set.of();
   private double askedAtS = Session.LONG_AGO;
   private String failure = "";
@@ -43,7 +47,7 @@ final class CloudWitness {
   }
 
   /** Takes the result of a call that was made at that time, and kept those hosts closed. */
-  void hear(Map<String, Standing> said, Set<String> keptClosed, String why, double atS) {
+  void hear(Map<String, Vacancy> said, Set<String> keptClosed, String why, double atS) {
     answers.clear();
     answers.putAll(said);
     closed = keptClosed;
@@ -57,9 +61,10 @@ final class CloudWitness {
   }
 
   Finding of(String host, double nowS) {
-    if (nowS - askedAtS <= FRESH_S && answers.get(host) instanceof Standing answer) {
+    if (nowS - askedAtS <= FRESH_S && answers.get(host) instanceof Vacancy vacancy) {
+      Standing answer = vacancy.standing();
       return switch (answer.kind()) {
-        case DONE -> Finding.CLEAR;
+        case DONE -> ofIdle(host, vacancy.idle());
         case PENDING -> Finding.occupied(answer.why());
         case CANNOT_MEND, HOST_REFUSED, GUEST_REFUSED -> Finding.unknown(answer.why());
       };
@@ -68,5 +73,22 @@ final class CloudWitness {
         "the control plane has yet to say that it puts no guest on "
             + host
             + (failure.isEmpty() ? "" : ": " + failure));
+  }
+
+  /**
+   * It objects to the guests of which the log has yet to hear. The others count as shut-off VMs.
+   */
+  private Finding ofIdle(String host, Set<String> idle) {
+    if (idle.isEmpty()) {
+      return Finding.CLEAR;
+    }
+    Set<String> logged = Set.copyOf(new ShutOffDefinitions(ledger).staying(host, null));
+    return Sets.difference(idle, logged).stream()
+        .filter(new ShutOffVms(ledger).leftOn(host).negate())
+        .min(Comparator.naturalOrder())
+        .map(vm ->
+            Finding.occupied(
+                "the control plane has %s on %s, where it does not run".formatted(vm, host)))
+        .orElse(Finding.CLEAR);
   }
 }

@@ -1,0 +1,71 @@
+package waves.control.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static waves.control.ledger.LedgerFixture.SITE;
+import static waves.control.ledger.LedgerFixture.row;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import waves.control.proto.CloudChanges;
+import waves.control.proto.CloudVm;
+import waves.control.proto.Entry;
+
+class IdleServersTest {
+  private static final String LEAVE = "leave { vms: 'lone' }";
+
+  private final LedgerFixture fixture = LedgerFixture.surveyed(SITE);
+
+  private static CloudVm.Builder onA1() {
+    return CloudVm.newBuilder().setName("lone").setHost("a1").setMemoryBytes(1 << 30).setVcpus(1);
+  }
+
+  private static CloudVm.Builder stopped() {
+    return onA1().setStopped(true).setShutOff(true);
+  }
+
+  private void cloudHas(CloudVm.Builder server) {
+    fixture.apply(Entry.newBuilder().setCloud(CloudChanges.newBuilder().addVms(server)));
+  }
+
+  private void loseDomain() {
+    fixture.list("a1", row("lone"), row("db1"));
+    fixture.list("a1", row("db1"));
+  }
+
+  private List<String> occupants() {
+    return new ShutOffVms(fixture.ledger).notLeft("a1", null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aServerWithNoDomainOccupiesItsHostUntilItIsLeft(boolean inError) {
+    loseDomain();
+    cloudHas(inError ? onA1().setFailed(true) : stopped());
+    assertThat(occupants()).containsExactly("lone");
+
+    fixture.give(LEAVE);
+    fixture.list("a1", row("db1"));
+    assertThat(occupants()).isEmpty();
+  }
+
+  @Test
+  void aDecisionToLeaveItEndsWithItsNextStart() {
+    loseDomain();
+    cloudHas(stopped());
+    fixture.give(LEAVE);
+    cloudHas(stopped().setTask("powering-on"));
+    cloudHas(stopped());
+
+    assertThat(occupants()).containsExactly("lone");
+  }
+
+  @Test
+  void itCountsThoughTheLedgerHasItsVmOnAnotherHost() {
+    fixture.list("a2", row("spare"), row("db2"));
+    cloudHas(stopped().setName("spare"));
+
+    assertThat(occupants()).containsExactly("spare");
+  }
+}
