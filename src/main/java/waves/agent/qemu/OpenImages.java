@@ -180,13 +180,12 @@ public final class OpenImages {
       disproved.put(image, file);
     }
     boolean shownOpen = proof == Verdict.SAME_FILE;
-    if (isDevice && open.isEmpty() && !isVouched.test(image.path)) {
-      return Optional.of(
-          ("the agent cannot see whether %s is still the device that its QEMU opened. Give the"
-               + " agent CAP_SYS_PTRACE, or if that name never leads to another device, add"
-               + " \"&same=%1$s\" to its --hypervisor")
-              .formatted(image.path));
-    } else if (!shownOpen && (open.isPresent() || !isDevice)) {
+    if (isDevice && open.isEmpty()) {
+      // No lock tells which device is open, but one that is open keeps its number.
+      if (held.get(image) instanceof File earlier && !earlier.key.equals(file.key)) {
+        return Optional.of(replaced(image.path));
+      }
+    } else if (!shownOpen) {
       FileLocks locks = open.isPresent() ? new FileLocks(Set.of()) : FileLocks.read();
       Predicate<File> isOpen =
           one -> open.map(all -> all.contains(one.key)).orElse(locks.has(one.inLockTable));

@@ -4,26 +4,35 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 import static waves.agent.hypervisor.Capable.handshake;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
+import waves.KnownBug;
 import waves.agent.disk.FaultyStorage;
+import waves.agent.hypervisor.ChangeCheck;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.hypervisor.HostStorage;
 import waves.agent.hypervisor.StopRefusedException;
+import waves.agent.qemu.OpenImages;
+import waves.agent.qemu.QemuCommands;
 import waves.agent.storage.Disk;
 import waves.agent.storage.Volumes;
+import waves.site.Json;
 import waves.site.Store;
 
 /** A destination's QEMU must have opened the volumes that its source's has. */
@@ -94,6 +103,48 @@ final class QemuVolumesIT extends OrdinaryQemus {
           .hasMessageContaining("has been replaced");
     }
     assertThat(states(source)).containsExactly(Guest.State.RUNNING);
+  }
+
+  @Test
+  @KnownBug(value = "image-replaced-in-the-pause-goes-unseen", failsWith = "the last check")
+  void norIsOneWhoseImageIsReplacedInItsPauseHandedOver() throws IOException {
+    boot(PLAIN + drive("a", root + "/one"), 64 * MIB);
+    var _ = handshake(source).describe(VM);
+    try (var out = source.startSending(VM, 1)) {
+      CompletableFuture<Boolean> sent = discard(out);
+      source.stopAndFinish(VM);
+      sent.join();
+      Files.move(root.resolve("two"), root.resolve("one"), REPLACE_EXISTING);
+      assertThat(
+              catchThrowable(
+                  () -> source.capability(ChangeCheck.class).orElseThrow().requireUnchanged(VM, 1)))
+          .as("the last check")
+          .isNotNull();
+    }
+  }
+
+  /** The agent may not see another user's open files, as here where the QEMU seems to be init. */
+  @Test
+  void aDeviceThatIsReplacedWhileTheAgentWatchesIsFoundWithoutSeeingOpenFiles() throws IOException {
+    Path link = Files.createSymbolicLink(root.resolve("device"), Path.of("/dev/zero"));
+    boot(PLAIN + drive("a", link.toString()).replace("qcow2", "raw"), 64 * MIB);
+    var hidden =
+        new QemuCommands() {
+          @Override
+          public JsonNode call(String command, Map<String, ?> arguments) throws IOException {
+            return command.equals("query-cpus-fast")
+                ? Json.MAPPER.readTree("[{\"thread-id\": 1}]")
+                : monitor(command, arguments);
+          }
+
+          @Override
+          public void close() {}
+        };
+    var images = new OpenImages(_ -> false);
+    assertThat(images.obstacle(hidden, _ -> false)).isEmpty();
+    Files.delete(link);
+    Files.createSymbolicLink(link, Path.of("/dev/full"));
+    assertThat(images.obstacle(hidden, _ -> false).orElseThrow()).contains("has been replaced");
   }
 
   private void assertKeptAtSource(String why) throws IOException {
