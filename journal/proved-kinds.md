@@ -41,8 +41,8 @@ Two older agents would still agree on it. So a guest of an older source with a q
 | --- | --- |
 | Empty pages of a card's ROM keep the destination's bytes on several channels. | It has the cause of [the bug with memory files](bugs/empty-pages-keep-old-data-of-a-memory-file.md), whose fix covers every block of memory. It was not shown by itself. |
 | A block device with `device='lun'` loses writes as an iSCSI LUN does. | The table refuses it twice, by its role and by its device. No SCSI device was at hand to show the loss. |
-| An older libvirt drops a TPM's `<source>` or an NVRAM's `format`. | Such a guest now needs a libvirt that knows them (`LibvirtReleaseTest`). No hall with two releases of libvirt was run. |
-| A definition overrules the format in a header, and a kept chain fails in each attempt. | A header that says `raw`, `luks`, `file` or `host_device` now suits any base (`Qcow2HeaderIT`). Any other disagreement is named in the survey. |
+| An older libvirt drops a TPM's `<source>` or an NVRAM's `format`. | Such a guest now needs a libvirt that knows them (`LibvirtReleaseTest`). No hall with two releases of libvirt was run. A shut-off guest's arrival also compares the places of its state. |
+| A definition overrules the format in a header, and a kept chain fails in each attempt. | It was so. The destination now writes the definition's format into the header (`Qcow2HeaderIT`). A first fix refused such an image in the survey, which also stopped a shut-off guest that had moved flattened. |
 | A snapshot or the next boot names a file that is gone, and the destination has another guest's disk of that name. | It was so. The destination must now lack that file too (`LibvirtFitIT.aDiskThatIsGoneAtItsSourceMayNotBeAnothersAtTheDestination`). |
 | A flattened disk loses `startupPolicy`. | It was so. It is kept now, unless the disk goes to a pool, for which libvirt has none (`DefinedTraitsTest`). |
 | A write that only librbd's persistent cache holds is missed. | Not tried, since Debian has no package of that plugin. |

@@ -30,6 +30,9 @@ Four things make that enough:
   file's stamp. A change then has the copy checked by hashes, by the rule that already held for a replaced file.
 - **A reference count that no table explains makes the agent read every table.** A block job or copy-on-read fills clusters and sets no bit. To miss them would only leak them, since the guest reads the same either way, but `qemu-img check` would complain.
 
+QEMU refuses to load a snapshot into a node that has a bitmap, so the new place of the bitmaps looked like a danger to `virsh snapshot-revert`, which starts a new QEMU and then loads. It is none, because libvirt holds
+monitor commands back until the revert has ended. 25 reverts passed while a loop added a bitmap without pause, and 25 more during a real seed.
+
 A first idea was to read every table in every round. That is 128 MiB for each TiB of data, once a second and again in the downtime.
 
 ## What it costs

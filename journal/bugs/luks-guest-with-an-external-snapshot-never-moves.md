@@ -4,7 +4,7 @@
 
 **Cause.** libvirt calls such an image `raw`, but writes `luks` into the overlay's header. The destination required the two to be equal, so that a header cannot open a raw file in a format that names further files.
 
-**Fix.** A header may state any format that names no further file. For any other disagreement the source's listing has an obstacle, so the survey names the guest.
+**Fix.** A header may state any format that names no further file. Any other format is replaced by the one that the guest's definition gives.
 
 **Cost.** None.
 

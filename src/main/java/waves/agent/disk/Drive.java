@@ -16,6 +16,7 @@ import waves.agent.kinds.Copying;
 import waves.agent.kinds.ProvedKinds;
 import waves.agent.kinds.Trait;
 import waves.agent.qemu.BlockGraph;
+import waves.agent.qemu.DiskLayout;
 import waves.agent.qemu.QemuCommands;
 import waves.control.proto.GuestDisk;
 import waves.control.proto.Qcow2Options;
@@ -75,6 +76,10 @@ record Drive(
       String node = top;
       while (graph.child(node, "file") instanceof String below && !below.equals(file)) {
         node = below;
+      }
+      if (nodes.get(node) instanceof JsonNode lowest
+          && DiskLayout.FILTERS.contains(lowest.path("drv").asText())) {
+        node = file; // libvirt gives a raw image no node of its own.
       }
       if (nodes.get(node) instanceof JsonNode image
           && nodes.get(file) instanceof JsonNode leaf

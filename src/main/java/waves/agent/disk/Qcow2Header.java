@@ -20,10 +20,16 @@ import waves.site.Json;
  *
  * @param backing the name of its backing image, or empty
  * @param backingFormat empty unless the header states exactly one
+ * @param formatAt where in the file that format lies, after its length
  * @param name where in the file the name of the backing image lies
  */
 public record Qcow2Header(
-    String backing, String backingFormat, boolean hasDataFile, Extent name, long clusterBytes) {
+    String backing,
+    String backingFormat,
+    long formatAt,
+    boolean hasDataFile,
+    Extent name,
+    long clusterBytes) {
   private static final int MAGIC = 0x514649fb;
   private static final int BACKING_FORMAT = 0xe2792aca;
   private static final int VERSION_AT = 4;
@@ -54,11 +60,13 @@ public record Qcow2Header(
     var name =
         new Extent(
             offset, offset == 0 ? 0 : Math.clamp(header.getInt(NAME_LENGTH_AT), 0, LONGEST_NAME));
-    List<String> formats = backingFormats(header, offset);
+    List<Extent> formats = backingFormats(header, offset);
+    Extent format = formats.size() == 1 ? formats.getFirst() : new Extent(0, 0);
     return Optional.of(
         new Qcow2Header(
             UTF_8.decode(bytes(file, name)).toString(),
-            formats.size() == 1 ? formats.getFirst() : "",
+            UTF_8.decode(bytes(file, format)).toString(),
+            format.offset(),
             header.getInt(VERSION_AT) > 2 && (header.getLong(FEATURES_AT) & DATA_FILE) != 0,
             name,
             1L << header.getInt(CLUSTER_BITS_AT)));
@@ -71,8 +79,8 @@ public record Qcow2Header(
   }
 
   /** The header's extensions lie between its fields and the backing image's name. */
-  private static List<String> backingFormats(ByteBuffer header, long end) {
-    List<String> formats = new ArrayList<>();
+  private static List<Extent> backingFormats(ByteBuffer header, long end) {
+    List<Extent> formats = new ArrayList<>();
     int version = header.getInt(VERSION_AT);
     if (version < 2 || end > header.limit()) {
       return formats;
@@ -83,7 +91,7 @@ public record Qcow2Header(
       if (at + 8 + length > end) {
         return List.of();
       } else if (header.getInt((int) at) == BACKING_FORMAT) {
-        formats.add(new String(header.array(), (int) at + 8, (int) length, UTF_8));
+        formats.add(new Extent(at + 8, length));
       }
       at += 8 + Math.ceilDiv(length, 8) * 8;
     }
@@ -165,14 +173,16 @@ public record Qcow2Header(
       throw new IOException("the copy %s is no qcow2 image yet".formatted(place));
     }
     byte[] name = wanted.path().getBytes(UTF_8);
-    if (header.hasDataFile
-        || (!wanted.format().isEmpty() && !header.suitsBackingOf(wanted.format()))) {
+    if (header.hasDataFile) {
       throw new IOException("the header of %s names a file that has not come".formatted(place));
     } else if (header.hasBackingOptions() && name.length > 0) {
       throw new IOException(
           "the header of %s gives options for its backing image, which would be lost"
               .formatted(place));
-    } else if (header.leadsTo(place, wanted.path())) {
+    } else if (!wanted.format().isEmpty() && !header.suitsBackingOf(wanted.format())) {
+      header.restate(image, place, wanted.format());
+    }
+    if (header.leadsTo(place, wanted.path())) {
       return;
     } else if (name.length > LONGEST_NAME
         || header.name.offset() + name.length > header.clusterBytes) {
@@ -187,6 +197,17 @@ public record Qcow2Header(
             .putLong(name.length == 0 ? 0 : header.name.offset())
             .putInt(name.length)
             .flip());
+  }
+
+  /** A definition may overrule a header, which then gets the format that the guest has used. */
+  private void restate(SparseFile image, Path place, String format) throws IOException {
+    if (Math.max(format.length(), backingFormat.getBytes(UTF_8).length) > Long.BYTES) {
+      throw new IOException(
+          "the header of %s has no room for the format %s. Correct it with `qemu-img rebase -u -F`"
+              .formatted(place, format));
+    }
+    var field = ByteBuffer.allocate(Integer.BYTES + Long.BYTES).putInt(format.length());
+    image.write(formatAt - Integer.BYTES, field.put(format.getBytes(UTF_8)).clear());
   }
 
   /**

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.w3c.dom.Element;
 import waves.agent.disk.ImageFormats;
 import waves.agent.disk.Qcow2Header;
 import waves.agent.qemu.StorageProbe;
@@ -31,14 +32,27 @@ final class BackingFiles {
   private BackingFiles() {}
 
   /**
-   * From the image itself down. It ends at a file that the header above it calls raw. Any other raw
-   * image that looks like qcow2 can only add to it.
+   * An image that a definition names, and then those that libvirt would find beneath it. It reads
+   * no header of a raw disk, whose guest chooses those bytes, nor one that the definition
+   * overrules.
    */
+  static List<Disk> chainOf(Disk named, Element definition, Libvirt libvirt) throws IOException {
+    Disk top = DomainDisks.asFarAsKnown(named, libvirt);
+    boolean goesOn =
+        FileReference.chains(definition).stream()
+            .map(List::getLast)
+            .anyMatch(last ->
+                last.file().equals(named)
+                    && !last.endsItsChain()
+                    && last.format().startsWith("qcow"));
+    return goesOn ? chainOf(top) : List.of(top);
+  }
+
   static List<Disk> chainOf(Disk top) throws IOException {
     return Stream.concat(Stream.of(top), beneath(top).stream().map(Image::file)).toList();
   }
 
-  /** As {@link #chainOf}, without the image itself. */
+  /** The images beneath a qcow2 image, down to one that the header above it calls raw. */
   static List<Image> beneath(Disk top) throws IOException {
     List<Image> chain = new ArrayList<>();
     Disk above = top;

@@ -1,6 +1,5 @@
 package waves.agent.libvirt;
 
-import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -29,7 +28,8 @@ record HeaderCheck(List<Disk> opened, Libvirt libvirt) {
       return Optional.empty();
     }
     Disk image = DomainDisks.asFarAsKnown(stated.getFirst(), libvirt);
-    for (Disk backing : Iterables.skip(BackingFiles.chainOf(image), 1)) {
+    for (BackingFiles.Image lower : BackingFiles.beneath(image)) {
+      Disk backing = lower.file();
       if (opened.stream().noneMatch(open -> isSame(open, backing))) {
         return Optional.of(
             "the header of its image %s now leads to the backing file %s, which it does not have open at its source. Mend that with `qemu-img rebase -u`, or restart the guest"

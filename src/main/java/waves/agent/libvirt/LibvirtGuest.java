@@ -428,9 +428,9 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
     // images.
     Set<Disk> open = domain.isActive() ? Set.copyOf(disks) : Set.of();
     Element next = Xml.parse(client().xml(domain, Libvirt.XML_INACTIVE));
-    for (Disk disk : DomainDisks.asFarAsKnown(next, client())) {
-      if (!open.contains(disk)) {
-        disks.addAll(BackingFiles.chainOf(disk));
+    for (Disk disk : DomainDisks.of(next)) {
+      if (!open.contains(DomainDisks.asFarAsKnown(disk, client()))) {
+        disks.addAll(BackingFiles.chainOf(disk, next, client()));
       }
     }
     List<String> files = new ArrayList<>(DomainDisks.otherFiles(xml));

@@ -90,6 +90,18 @@ class ProvedDevicesIT {
   }
 
   @Test
+  void aRawFileDirectlyBeneathAFilterArrives() throws IOException {
+    pair.boot(
+        "-blockdev copy-on-read,node-name=own,file.driver=file,file.filename=" + image,
+        "-device scsi-hd,id=own,drive=own");
+    pair.copyOnly("own", "", "");
+    pair.seed();
+    io("write -q -P 2 256k 4k");
+    pair.copy(2);
+    assertThat(folder.resolve("b/image")).hasSameBinaryContentAs(image);
+  }
+
+  @Test
   void anyOtherDeviceIsRefused() throws IOException {
     assertThat(boot("sd-card").getObstacle()).contains("its device is a sd-card");
   }

@@ -24,10 +24,9 @@ class Qcow2HeaderIT {
   }
 
   @Test
-  void itMayNotOpenARawBaseInAFormatThatNamesMoreFiles() {
-    assertThatIOException()
-        .isThrownBy(() -> rebased("/old/base", "qcow2"))
-        .withMessageContaining("names a file that has not come");
+  void itNoLongerOpensARawBaseInAFormatThatNamesMoreFiles() throws IOException {
+    assertThat(rebased("/old/base", "qcow2").backingFormat()).isEqualTo("raw");
+    assertThat(run("qemu-img info", folder.resolve("overlay"))).contains("file format: raw");
   }
 
   @Test

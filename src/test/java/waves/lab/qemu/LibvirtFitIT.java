@@ -612,6 +612,17 @@ final class LibvirtFitIT {
   }
 
   @Test
+  void theBytesOfAShutOffGuestsRawDiskNameNoFile() throws IOException {
+    Path disk = root.resolve("holds-an-overlay");
+    Programs.run(
+        List.of("qemu-img", "create", "-fqcow2", "-uFraw", "-b/inner/base", disk.toString(), "1M"));
+    define("nested", DISK.formatted("raw", disk, ""));
+    assertThat(source.capability(HostStorage.class).orElseThrow().opened("nested").disks())
+        .containsExactly(Disk.file(disk.toString(), false));
+    virsh("a", "undefine", "nested");
+  }
+
+  @Test
   void aSharedFolderMustBeTheSameFolder() throws IOException {
     Path name = root.resolve("exports");
     Files.createSymbolicLink(name, Files.createDirectory(root.resolve("own-exports")));
