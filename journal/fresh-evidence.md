@@ -30,8 +30,13 @@ A host that guests dialled was taken for the disk's last server unless it was se
 
 In each case every empty rack is unknown until the VM's row names a store.
 
-**Still assumed.** An address that NFS mounts dial with no port is not held against the traced ports, so NAT of NFS on a host passes for that host. A server that
-has a local file open and also pipes to another machine passes for local. Neither leaves a drain of single hosts in doubt, as [before](bugs/server-with-no-agent-leaves-rack-safe.md).
+Three gaps were closed later:
+
+- An NFS mount over TCP now names its port, so NAT of NFS is held against the traced ports too. The cost is that an idle NFSv3 mount, which drops its connection, makes racks unknown until its VMs' rows name a store.
+- A server may lead anywhere if it reads a pipe that a process writes which has dialled out, even if it has a local file open. Following every shared pipe would take in whatever shares a log, and the server's parent often holds its input, so neither counts.
+- The doubt holds up the drain of a single host too, if that host is a disk server. Holding up every drain [was tried](bugs/server-with-no-agent-leaves-rack-safe.md), and one such guest stopped them all.
+
+**Still assumed.** NFS over UDP or RDMA is not passed on by NAT.
 
 **Tests.** `UnheardHostsTest`, `ServedDisksTest`, `ProxiesTest`, on made-up tables and in the simulator.
 
@@ -40,5 +45,5 @@ has a local file open and also pipes to another machine passes for local. Neithe
 | lead | finding |
 | --- | --- |
 | A host is given back while it is down, if its program cuts the power during the command's read | True, by reading. `--when-empty` judged an ended program by a read that could predate its end. It now reports only those that had ended before the read began. No test forces that race. |
-| A drained host that serves a `moves_to` store still receives disks | True. Such a host is now not empty while a request may send disks to a store that has its address (`ServedDisksTest.aHostIsNotEmptyWhileAnotherDrain…`). A request that is made while its program already runs is not held back, since the log lacks hosts' addresses. |
+| A drained host that serves a `moves_to` store still receives disks | True. Such a host is now not empty while a request may send disks to a store that has its address (`ServedDisksTest.aHostIsNotEmptyWhileAnotherDrain…`). A request that is made once the host is empty [is held back](bugs/emptied-server-is-sent-disks.md). |
 | A `prepare` that outlasts a change of target hall seeds a store in a safe rack | False, by reading. A preparation takes every store of the emptied hall as leaving, and no disk goes to such a store. A change of that hall ends it. |

@@ -94,4 +94,4 @@ and from the other hall it would have fetched the whole group back.
 ## Left open
 
 A restore that is found late can show that an aborted move had crossed, which renews a move back that had been met. Random logs 30 and 270 then let the VM into a rack that had been called safe.
-Such a VM now keeps off every evacuated or closed host but the one that it left. An empty host that no evacuation ever covered is still open to it.
+Such a VM now [keeps off every host but the one that it left](bugs/renewed-move-back-enters-a-safe-rack.md).

@@ -14,4 +14,4 @@ The first guess about 88200139 was wrong: the cancel had ended the dead member's
 
 **Cost.** Mates that follow a member which was moved by hand into the hall that is being emptied may now be blocked, until `cordon --undo` opens a host. Their reason says so.
 
-**What is left.** A drain's move that a release up to 7eb84657 recorded has no hall, so the first cause stands for it until the VM's next move.
+**Older records.** A drain's move that a release up to 7eb84657 recorded has no hall. The record gets the VM's last hall when the VM turns up in another.

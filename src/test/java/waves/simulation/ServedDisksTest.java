@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
 import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.AskDrain;
@@ -56,7 +58,7 @@ class ServedDisksTest {
   }
 
   @Test
-  void aLocalServerThatCannotBeFollowedHoldsUpNoDrainOfAHost() {
+  void aLocalServerThatCannotBeFollowedHoldsUpNoDrainOfAHostThatIsNoDiskServer() {
     server = Store.BEHIND_LOCAL;
 
     assertThat(drained(servedByA1(), AskDrain.newBuilder().addHosts("a2")).hostsAt(Stage.EMPTY))
@@ -247,8 +249,9 @@ class ServedDisksTest {
     assertThat(justPlugged().lookAtRacks().status().racks().safe()).containsExactly("r0", "r2");
   }
 
-  @Test
-  void aHostIsNotEmptyWhileAnotherDrainMaySendDisksToAStoreThatItServes() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHostIsNeverEmptyWhileAnotherDrainMaySendDisksToAStoreThatItServes(boolean emptiedFirst) {
     Site site =
         Drill.hall(2)
             .site()
@@ -258,14 +261,35 @@ class ServedDisksTest {
                     new Store("new", "a", List.of("r2"), 0, "", List.of(), List.of(A1))));
     Drill drill = listing((host, listing) -> listing.addServesAt(host.equals("a2") ? A1 : host));
     drill.survey(site);
-    assertThat(after(drill, AskDrain.newBuilder().addHosts("a2")).hostsAt(Stage.EMPTY))
-        .containsExactly("a2");
+    var ofServer = AskDrain.newBuilder().addHosts("a2");
+    var ofOldStore =
+        Command.newBuilder().setDrain(AskDrain.newBuilder().setHall("b").addRacks("r0"));
+    if (emptiedFirst) {
+      assertThat(after(drill, ofServer).hostsAt(Stage.EMPTY)).containsExactly("a2");
+      drill.fault(Fault.Action.KILL, "a2", 600).fault(Fault.Action.KILL, Fault.Kind.LEADER, 3);
+      drill.pass(20).ask(ofOldStore);
 
-    drill.ask(Command.newBuilder().setDrain(AskDrain.newBuilder().setHall("b").addRacks("r0")));
-    assertThat(drill.lookAtRacks().status().drains())
-        .filteredOn(drain -> drain.name().equals("a2"))
-        .singleElement()
-        .satisfies(drain -> assertThat(drain.reason()).contains("may send disks to store new"));
+      assertThat(drill.ledger().diskRules().down()).containsEntry("new", "a2");
+      assertThat(drill.ledger().diskRules().filled()).isEmpty();
+    } else {
+      drill.ask(ofOldStore);
+      drill.ask(Command.newBuilder().setDrain(ofServer));
+
+      assertThat(drill.pass(30).lookAtRacks().status().drains())
+          .filteredOn(drain -> drain.name().equals("a2"))
+          .singleElement()
+          .satisfies(drain -> assertThat(drain.reason()).contains("may send disks to store new"));
+    }
+  }
+
+  @Test
+  void aDrainedDiskServerMayBeBehindAServerThatCannotBeFollowed() {
+    acceptingHost = "a2";
+    Drill drill = pluggable();
+    server = Store.BEHIND_LOCAL;
+
+    assertThat(drained(drill, AskDrain.newBuilder().addHosts("a2")).reason())
+        .contains("cannot see what is behind the disk servers");
   }
 
   @Test

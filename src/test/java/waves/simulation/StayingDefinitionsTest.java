@@ -14,10 +14,13 @@ import waves.control.proto.Evacuate;
 import waves.control.proto.Leave;
 import waves.control.proto.OpenFile;
 import waves.scheduler.api.DrainStatus;
+import waves.scheduler.api.VmStatus;
 import waves.simulation.SimulatedHypervisor.Data;
+import waves.site.Host;
 import waves.site.Power;
 import waves.site.Site;
 import waves.site.Store;
+import waves.site.Units;
 import waves.site.Vm;
 import waves.world.Fault;
 import waves.world.World;
@@ -183,6 +186,63 @@ class StayingDefinitionsTest {
 
     assertThat(evacuate().contains("r0")).isEqualTo(oldHostAnswers);
     assertThat(hypervisor("a0").shutOff().isEmpty()).isEqualTo(oldHostAnswers);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void filesThatDropADeadHostLeaveItsRackOccupiedUntilItsVmIsLeftOrGivenUp(boolean left) {
+    Site twoInARack =
+        site.withHosts(
+            site.hosts().stream()
+                .map(host ->
+                    host.name().equals("a0")
+                        ? new Host("a0", "a", "r1", host.memoryBytes(), 16, 25 * Units.GBPS)
+                        : host)
+                .toList());
+    define("a0", LOCAL);
+    drill.survey(twoInARack);
+    powerOff("a0");
+    drill.survey(site.withHosts(site.hosts().stream().skip(1).toList()));
+
+    assertThat(evacuate()).containsExactly("r2", "r3");
+    assertThat(reason(0)).contains("holds the shut-off VM vm0");
+
+    if (left) {
+      leave();
+    } else {
+      drill.ask(Command.newBuilder().setResolveGone("vm0"));
+    }
+    assertThat(safeRacks()).contains("r1");
+  }
+
+  @Test
+  void aVmThatIsLeftIsNotCalledGoneUntilItIsRemoved() {
+    define("a0", LOCAL);
+    survey();
+    leave();
+    evacuate();
+
+    VmStatus left = drill.look(status -> status.vm("vm0"));
+    assertThat(left)
+        .returns(VmStatus.State.STAYING, VmStatus::state)
+        .returns("It is left on a0 on purpose. It is shut off.", VmStatus::reason);
+    assertThat(drill.lookAtRacks().status().vms().staying()).isZero();
+
+    hypervisor("a0").delete("vm0");
+    assertThat(drill.pass(30).look(status -> status.vm("vm0")).state())
+        .isEqualTo(VmStatus.State.GONE);
+  }
+
+  @Test
+  void aDefinitionThatWasListedJustBeforeItsHostDiedCounts() {
+    survey();
+    evacuate();
+    define("a0", ON_STORE);
+    assertThat(safeRacks()).doesNotContain("r0");
+
+    powerOff("a0");
+
+    assertThat(safeRacks()).doesNotContain("r0", "r3");
   }
 
   private SimulatedHypervisor hypervisor(String host) {

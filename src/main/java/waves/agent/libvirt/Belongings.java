@@ -93,9 +93,7 @@ final class Belongings {
     others.addAll(DomainSnapshots.read(libvirt, domain).parsed());
     // A flattened copy would lose the point at which each snapshot was taken.
     boolean hasSnapshots = others.size() > 1;
-    if (!domain.isActive() && libvirt.hasSavedImage(domain)) {
-      others.add(Xml.parse(SavedImage.definition(libvirt, domain)));
-    }
+    SavedDisks.definition(libvirt, domain).ifPresent(others::add);
     return new Belongings(
             host.diskFolders(),
             libvirt,

@@ -4,9 +4,12 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.w3c.dom.Element;
 import waves.agent.storage.Disk;
 import waves.agent.storage.RealPath;
 
@@ -26,8 +29,12 @@ record DiskWriters(SetMultimap<String, String> byPath, AllowedPaths places) {
         if (domain.isActive()) {
           continue;
         }
-        String xml = libvirt.xml(domain, Libvirt.XML_INACTIVE);
-        for (Disk disk : DomainDisks.asFarAsKnown(Xml.parse(xml), libvirt)) {
+        Element stored = Xml.parse(libvirt.xml(domain, Libvirt.XML_INACTIVE));
+        List<Disk> disks = new ArrayList<>(DomainDisks.asFarAsKnown(stored, libvirt));
+        if (SavedDisks.definition(libvirt, domain).orElse(null) instanceof Element saved) {
+          disks.addAll(DomainDisks.asFarAsKnown(saved, libvirt));
+        }
+        for (Disk disk : disks) {
           if (disk.hasPath() && !disk.readOnly() && SharedFiles.isFile(disk.name())) {
             byPath.put(disk.name(), domain.name());
           }

@@ -59,7 +59,11 @@ record Relocation(Map<Disk, MovedDisk> copies, Map<String, MovedDisk> files) {
      */
     static List<Chain> all(Domain domain, Libvirt libvirt, Folders folders) throws IOException {
       List<Chain> chains = new ArrayList<>();
-      for (Element disk : DomainDisks.elements(Xml.parse(libvirt.xml(domain, 0)))) {
+      Element now =
+          domain.isActive()
+              ? Xml.parse(libvirt.xml(domain, 0))
+              : SavedDisks.withStored(libvirt, domain);
+      for (Element disk : DomainDisks.elements(now)) {
         chains.add(of(disk, libvirt, folders));
       }
       List<Chain> live = List.copyOf(chains);

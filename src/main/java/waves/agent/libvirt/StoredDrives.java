@@ -19,7 +19,7 @@ final class StoredDrives {
     if (!(libvirt.find(vm).orElse(null) instanceof Domain domain)) {
       return List.of();
     }
-    Element definition = Xml.parse(libvirt.xml(domain, Libvirt.XML_INACTIVE));
+    Element definition = SavedDisks.withStored(libvirt, domain);
     boolean hasSnapshots = DomainSnapshots.exist(libvirt, domain);
     List<StoredDrive> drives = new ArrayList<>();
     for (List<FileReference> stated : FileReference.chains(definition)) {

@@ -1,6 +1,9 @@
 package waves.agent.storage;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.attribute.PosixFilePermission.OWNER_WRITE;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
@@ -8,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** What the kernel shows of other processes. One that has ended, or is hidden, has nothing. */
@@ -46,6 +50,23 @@ record KernelProcesses(Path proc) {
   /** Whether it has a file or a device open that could hold a disk. */
   boolean hasData(String pid) {
     return files(pid).anyMatch(path -> !path.matches(NO_DATA));
+  }
+
+  /** The names of the pipes that it writes, or of those that it reads. */
+  Set<String> pipes(String pid, boolean written) {
+    return descriptors(pid).stream()
+        .flatMap(link ->
+            target(link).filter(name -> name.startsWith("pipe:") && isWritten(link) == written))
+        .collect(toSet());
+  }
+
+  /** A descriptor's link has the mode in which it was opened. */
+  private static boolean isWritten(Path link) {
+    try {
+      return Files.getPosixFilePermissions(link, NOFOLLOW_LINKS).contains(OWNER_WRITE);
+    } catch (IOException closed) {
+      return false;
+    }
   }
 
   /** The agent's own {@code qemu-nbd}, which writes arriving disks, does not count. */

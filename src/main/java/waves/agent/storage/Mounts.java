@@ -3,6 +3,7 @@ package waves.agent.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +36,9 @@ public record Mounts(Path table) {
   private static final Pattern SHARE = Pattern.compile("//([^/]+)(/.*)|([^/]+):([^:]*|/.*)");
 
   private static final Pattern ADDRESSES = Pattern.compile("(?:^|,)(?:mon_)?addr=([^,]+)");
+  private static final Pattern OVER_TCP = Pattern.compile("(?:^|,)proto=tcp6?(?:,|$)");
+  private static final Pattern PORT = Pattern.compile("(?:^|,)port=([1-9]\\d{0,4})(?:,|$)");
+  private static final int NFS_PORT = 2049;
   private static final Pattern FSTAB_POINT = Pattern.compile("(?m)^\\h*[^#\\s]\\S*\\h+(/\\S*)");
   private static final Pattern ESCAPE = Pattern.compile("\\\\([0-7]{3})");
 
@@ -85,6 +89,18 @@ public record Mounts(Path table) {
       }
       String hosts = share.group(share.group(1) == null ? 3 : 1);
       return Splitter.on(',').splitToList(hosts.replaceAll("@\\w+:?", ",").replaceAll(",+$", ""));
+    }
+
+    /** The same, each with the TCP port that an NFS mount dials, since a host may pass that on. */
+    List<String> endpoints() {
+      if (!type.matches("nfs4?") || !OVER_TCP.matcher(options).find()) {
+        return servers();
+      }
+      Matcher given = PORT.matcher(options);
+      int port = given.find() ? Integer.parseInt(given.group(1)) : NFS_PORT;
+      return servers().stream()
+          .map(server -> HostAndPort.fromString(server).withDefaultPort(port).toString())
+          .toList();
     }
 
     /** Where a file of it is at its servers. */

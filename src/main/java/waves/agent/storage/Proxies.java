@@ -217,7 +217,8 @@ final class Proxies {
     boolean mayLeadElsewhere =
         processes.isEmpty()
             ? !isPrivate && hiddenServerMayForward(accepted, services.isEmpty(), files)
-            : onward.isEmpty() && processes.stream().noneMatch(files::hasData);
+            : (onward.isEmpty() && processes.stream().noneMatch(files::hasData))
+                || readsFromAClient(processes, files);
     if (mayLeadElsewhere) {
       servers.add(Store.BEHIND_LOCAL);
     }
@@ -225,6 +226,22 @@ final class Proxies {
       servers.addAll(isLocal(next, ownAddresses) ? behind(next, files, followed) : List.of(next));
     }
     return servers;
+  }
+
+  /**
+   * Whether the server reads a pipe that a process writes which has dialled out. The process that
+   * started the server does not count, since it often holds the server's standard input.
+   */
+  private boolean readsFromAClient(Set<String> server, OpenFiles files) {
+    Set<String> read =
+        server.stream().flatMap(pid -> files.pipes(pid, false).stream()).collect(toSet());
+    return !read.isEmpty()
+        && sockets.stream()
+            .filter(out -> out.tcp && !out.listens && dialled(out) != null)
+            .flatMap(out -> out.processes.stream())
+            .distinct()
+            .filter(pid -> !Collections.disjoint(files.pipes(pid, true), read))
+            .anyMatch(pid -> Collections.disjoint(family.apply(pid), server));
   }
 
   /**

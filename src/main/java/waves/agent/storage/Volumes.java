@@ -245,6 +245,11 @@ public final class Volumes {
     }
 
     @Override
+    public Set<String> pipes(String pid, boolean written) {
+      return processes.pipes(pid, written);
+    }
+
+    @Override
     public boolean anyMayBeRemote() throws IOException {
       return mounts.anyIsShared() || devices.anyIsRemote();
     }
@@ -266,7 +271,7 @@ public final class Volumes {
         servers.addAll(devices.servers(real.path()));
       } else {
         Mount mount = mounts.of(real);
-        servers.addAll(mount.servers());
+        servers.addAll(mount.endpoints());
         if (mount.hidesItsServers()) {
           servers.add(Store.ANYWHERE);
         } else if (mount.source().startsWith("/dev/")) {

@@ -86,6 +86,14 @@ final class DefinitionCommand extends ClientCommand {
                   + " dead, make sure that its power is off, and first run: %s")
               .formatted(vm.host(), Shell.option("waves resolve --host-off", vm.host())));
     }
+    note(
+        vm != null && vm.state() == VmStatus.State.GONE
+            ? vm.reason()
+            : "It names its disks and files by their paths on %s.".formatted(best.host()));
+    note(
+        "Before you start it on another host, check that each path leads to this VM's own file"
+            + " there. The path of a local disk may be that of another VM's, which it would boot"
+            + " and overwrite.");
     if (vm != null && !vm.host().equals(best.host())) {
       note(
           "Its last host, %s, never reported one. Check the paths of the disks, which a migration may have changed."

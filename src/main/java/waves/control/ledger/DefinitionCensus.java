@@ -13,6 +13,7 @@ import waves.control.ledger.rows.VmState;
 import waves.control.proto.AgentState;
 import waves.control.proto.Guest;
 import waves.control.proto.Listing;
+import waves.control.proto.ObservedVm;
 import waves.control.proto.Reconcile;
 import waves.site.SiteCheck;
 
@@ -39,7 +40,7 @@ public record DefinitionCensus(Ledger ledger) {
             .addAllStaying(Iterables.limit(staying(host, listing, leftovers), MOST_LOGGED))
             .addAllRanAsStrays(toLog(ranAsStrays(host, listing, logged)))
             .build();
-    if (agent.getDefinitionsUnwatched() || !next.equals(asLogged(agent))) {
+    if (agent.getUnwatched() || !next.equals(asLogged(agent))) {
       record.setShutOff(next);
     }
   }
@@ -151,6 +152,14 @@ public record DefinitionCensus(Ledger ledger) {
   void apply(String host, Reconcile.ShutOff listed) {
     AgentState agent = ledger.agent(host);
     Set<String> still = Set.copyOf(listed.getVmsList());
+    for (String name : agent.getShutOffList()) {
+      if (!still.contains(name)
+          && ledger.fleet().find(name) instanceof VmState vm
+          && vm.isLeft()
+          && vm.host().name().equals(host)) {
+        ledger.fleet().observe(name, ObservedVm.Builder::clearLeft);
+      }
+    }
     ledger.putAgent(
         agent.toBuilder()
             .clearShutOff()
@@ -161,7 +170,7 @@ public record DefinitionCensus(Ledger ledger) {
             .addAllStaying(listed.getStayingList())
             .clearRanAsStrays()
             .addAllRanAsStrays(listed.getRanAsStraysList())
-            .clearDefinitionsUnwatched()
+            .clearUnwatched()
             .clearLeft()
             .addAllLeft(Iterables.filter(agent.getLeftList(), one -> still.contains(one.getVm())))
             .build());
@@ -173,8 +182,23 @@ public record DefinitionCensus(Ledger ledger) {
         .addAllLeftovers(before.getLeftoversList())
         .addAllStaying(before.getStayingList())
         .addAllRanAsStrays(before.getRanAsStraysList())
-        .addAllLeft(before.getLeftList())
-        .setDefinitionsUnwatched(before.getShutOffCount() + before.getLeftoversCount() > 0);
+        .addAllLeft(before.getLeftList());
+  }
+
+  /** The operator says that the VM is gone. A host that is off cannot say so of its definition. */
+  void giveUp(VmState vm) {
+    AgentState agent = ledger.agent(vm.host().name());
+    if (agent.getOff() && agent.getShutOffList().contains(vm.name())) {
+      ledger.putAgent(
+          agent.toBuilder()
+              .clearShutOff()
+              .addAllShutOff(
+                  Iterables.filter(agent.getShutOffList(), one -> !one.equals(vm.name())))
+              .clearStaying()
+              .addAllStaying(
+                  Iterables.filter(agent.getStayingList(), one -> !one.getVm().equals(vm.name())))
+              .build());
+    }
   }
 
   /**

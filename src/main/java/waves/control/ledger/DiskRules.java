@@ -24,6 +24,7 @@ import waves.control.proto.Scope;
 import waves.planner.work.DiskMove;
 import waves.planner.work.Goal;
 import waves.planner.work.Obstacle;
+import waves.site.Addresses;
 import waves.site.Evacuation;
 import waves.site.Host;
 import waves.site.Shell;
@@ -75,6 +76,11 @@ public record DiskRules(
     evacuated.forEach(store -> down.put(store, Goal.EVACUATION));
     for (Request drain : fleet.hostDrains().open()) {
       drained.get(drain.getId()).forEach(store -> down.put(store, drain.getName()));
+    }
+    for (Request drain : fleet.hostDrains().all()) {
+      fleet.site().stores().stream()
+          .filter(store -> mayStopAServer(drain, store, ledger))
+          .forEach(store -> down.putIfAbsent(store.name(), drain.getName()));
     }
     Map<String, String> keptIdle = new HashMap<>();
     for (Store store : fleet.site().stores()) {
@@ -163,6 +169,23 @@ public record DiskRules(
             .anyMatch(drain ->
                 takesDown(drain, store, fleet.files())
                     && !Collections.disjoint(drain.getOutList(), hosts));
+  }
+
+  /** Whether the drain has called a host empty that has one of the store's addresses. */
+  private static boolean mayStopAServer(Request drain, Store store, Ledger ledger) {
+    if (store.addresses().isEmpty()
+        || drain.getRedundantStorage()
+        || drain.getOutCount() + drain.getRunsCount() == 0) {
+      return false;
+    }
+    Set<String> addresses =
+        store.addresses().stream()
+            .flatMap(typed -> Addresses.ofServer(typed).stream())
+            .collect(toSet());
+    return Stream.concat(
+            drain.getOutList().stream().filter(Set.copyOf(drain.getEmptiedList())::contains),
+            drain.getRunsList().stream().map(run -> run.getHost()))
+        .anyMatch(host -> !Collections.disjoint(ledger.agent(host).getServesAtList(), addresses));
   }
 
   /** A program that outlasts its host's turn may still cut the power of that host's rack. */

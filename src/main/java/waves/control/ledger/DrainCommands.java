@@ -371,6 +371,11 @@ record DrainCommands(Ledger ledger, long epochMs) {
                       .addAllEmptied(hosts)
                       .setEmptiedEpochMs(atMs)
                       .build());
+          if (ledger.fleet().site().stores().stream()
+              .anyMatch(store -> !store.addresses().isEmpty())) {
+            // No disk may now go to a store that one of those hosts serves.
+            ledger.revise();
+          }
         }
       }
     }

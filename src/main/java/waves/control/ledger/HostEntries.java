@@ -109,6 +109,10 @@ record HostEntries(Ledger ledger, AttemptEntries moves, Presences presences) {
     next.setLastHall(before.getLastHall()).setLastRack(before.getLastRack());
     next.addAllForwards(before.getForwardsList()).addAllForgotten(before.getForgottenList());
     DefinitionCensus.carryOver(before, next);
+    next.addAllServesAt(before.getServesAtList())
+        .setUnwatched(
+            before.getShutOffCount() + before.getLeftoversCount() > 0
+                || ledger.era().getNumber() != 0);
     ledger.putAgent(next.setHost(host).setIncarnation(before.getIncarnation() + 1).build());
     ledger.transfers().awaiting(host).stream()
         .filter(transfer -> transfer.getSource().equals(host))
@@ -136,6 +140,9 @@ record HostEntries(Ledger ledger, AttemptEntries moves, Presences presences) {
     }
     if (own && record.hasShutOff()) {
       new DefinitionCensus(ledger).apply(agent.getHost(), record.getShutOff());
+    }
+    if (own && record.hasServesAt()) {
+      StorageCensus.noteAddresses(ledger, agent.getHost(), record.getServesAt());
     }
     if (own && record.getClearedCount() > 0) {
       new ForgottenAttempts(ledger).clear(agent.getHost(), record.getClearedList());
@@ -194,7 +201,14 @@ record HostEntries(Ledger ledger, AttemptEntries moves, Presences presences) {
           && ListingCheck.isStray(ledger, guest, host.name())
           && !(guest.getShutOff()
               && new ShutOffVms(ledger).leftOn(host.name()).test(guest.getVm()))) {
+        VmState before = fleet.find(guest.getVm());
         presences.found(guest, host);
+        if (before != null
+            && Proofs.runs(guest)
+            && !Namesakes.isOther(before, guest)
+            && (agent.getUnwatched() || agent.getRanAsStraysList().contains(guest.getVm()))) {
+          presences.foundRunningOn(before, host);
+        }
         takeIn(List.of(guest.getVm()));
       }
     }

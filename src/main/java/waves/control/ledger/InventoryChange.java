@@ -177,7 +177,11 @@ final class InventoryChange {
         new DefinitionCensus(ledger).keep(known);
       }
       observed.setHost(row.host()).clearPresence().clearAwaitedUntilEpochMs();
-      observed.setSeen(known.switchedEpochMs() != 0).setPresumed(true).clearProvedInEra();
+      observed
+          .setSeen(known.switchedEpochMs() != 0)
+          .setPresumed(true)
+          .clearProvedInEra()
+          .clearLeft();
       observed.getJourneyBuilder().setHome(leftCold ? known.home() : "");
     } else if (!listed && (known.missing() || !hasHost) && !known.stranded()) {
       // To leave a VM out is the operator's word that it is not there. But files cannot drop a dead

@@ -99,6 +99,37 @@ public final class Journeys {
     fleet.hostDrains().count(requests, request -> end(fleet, fleet.get(vm), request, Ending.LOST));
   }
 
+  /**
+   * Takes back the VM's death in the records of the drains that were to move it from its host, and
+   * gives each a move whose figures are not known.
+   */
+  static void movedUnlogged(Fleet fleet, VmState before, String destination, long epochMs) {
+    String source = before.host().name();
+    for (Request drain : fleet.hostDrains().open()) {
+      if (of(before, drain.getId()) instanceof Journey old
+          && old.getEnding() == Ending.LOST
+          && (drain.getOutList().contains(source) || drain.getWaitingList().contains(source))) {
+        fleet
+            .hostDrains()
+            .count(
+                List.of(drain.getId()),
+                request -> {
+                  end(fleet, before, request, Ending.NONE);
+                  request.setMoved(request.getMoved() + 1).setLastSwitchEpochMs(epochMs);
+                });
+        Attempt move =
+            Attempt.newBuilder()
+                .setSource(source)
+                .setDestination(destination)
+                .setMemoryBytes(before.vm().memoryBytes())
+                .build();
+        Journey.Builder next = old.toBuilder().clearEnding();
+        switchOver(next, move, Commit.getDefaultInstance(), epochMs);
+        put(fleet, before.name(), next.setPauseUnknown(true).setCopyUndercounted(true).build());
+      }
+    }
+  }
+
   /** Sets how the request was through with the VM, and keeps the request's totals in step. */
   private static void end(Fleet fleet, VmState vm, Request.Builder request, Ending ending) {
     Journey old = requireNonNullElse(of(vm, request.getId()), Journey.getDefaultInstance());

@@ -47,6 +47,7 @@ public final class ListingCheck {
     new DefinitionCensus(ledger).compare(host, listing, record);
     new ForgottenAttempts(ledger).compare(host, listing, record);
     StorageCensus.compareForwards(ledger, host, listing, record);
+    StorageCensus.compareAddresses(ledger, host, listing, record);
     if (outsider) {
       StorageCensus.compareStrays(ledger, host, listing, record);
       return record.build().equals(noNews) ? null : record.build();

@@ -32,7 +32,7 @@ record LoggedDefinitions(
         Sets.union(described, Sets.intersection(counted, outdated)),
         outdated,
         Set.copyOf(agent.getRanAsStraysList()),
-        agent.getDefinitionsUnwatched());
+        agent.getUnwatched());
   }
 
   /** Whether the definition was last found to be the VM itself, or a leftover. */

@@ -51,6 +51,10 @@ record NewcomerVms(Fleet fleet, Set<String> names) {
           }
           if (before != null && !before.host().hall().equals(host.hall())) {
             journey.clearSwitchedTo();
+            if (row.hasDrainedFrom() && row.getDrainedFrom().getToHall().isEmpty()) {
+              // Formats up to 5 took a VM to be where its drain had left it, which ends here.
+              row.getDrainedFromBuilder().setToHall(before.host().hall());
+            }
           }
         });
     if (before != null) {

@@ -64,9 +64,16 @@ record Presences(Ledger ledger, EventEntries told, long epochMs) {
         .fleet()
         .observe(
             vm.name(), row -> row.setPresence(Presence.GONE).setMayRestart(true).clearUnwatched());
+    noteIfLeft(vm);
     told.ofVm(Kind.GONE, vm.name(), reason);
     ledger.fleet().groups().review(vm.group(), epochMs);
     ledger.reviseForChurn();
+  }
+
+  private void noteIfLeft(VmState vm) {
+    if (new ShutOffVms(ledger).isLeft(ledger.fleet().get(vm.name()))) {
+      ledger.fleet().observe(vm.name(), row -> row.setLeft(true).setShutOff(row.getShutOff()));
+    }
   }
 
   /** Its host does not list it. */
@@ -90,6 +97,9 @@ record Presences(Ledger ledger, EventEntries told, long epochMs) {
       noteDeath(vm);
     }
     lose(vm, lost ? Presence.LOST : vm.seen() ? Presence.GONE : Presence.UNKNOWN, true);
+    if (!lost) {
+      noteIfLeft(vm);
+    }
     told.ofVm(Kind.GONE, vm.name(), vm.host().name() + " does not run it");
     ledger.fleet().groups().review(vm.group(), epochMs);
     followCloud(ledger.fleet().get(vm.name()));
@@ -168,7 +178,12 @@ record Presences(Ledger ledger, EventEntries told, long epochMs) {
     Fleet fleet = ledger.fleet();
     fleet.observe(
         vm.name(),
-        row -> row.setPresence(Presence.GONE).clearAwaitedUntilEpochMs().clearMayRestart());
+        row ->
+            row.setPresence(Presence.GONE)
+                .clearAwaitedUntilEpochMs()
+                .clearMayRestart()
+                .clearLeft());
+    new DefinitionCensus(ledger).giveUp(vm);
     fleet.groups().review(vm.group(), epochMs);
   }
 
@@ -231,6 +246,22 @@ record Presences(Ledger ledger, EventEntries told, long epochMs) {
     restore(guest.getVm(), before);
   }
 
+  /**
+   * Follows {@link #found} for a guest that its new host was running before it could have been
+   * booted again: beside its row, or at the first listing of an era. If the VM had then gone from
+   * its old host, it has moved in a lost part of the log, and is no new boot.
+   */
+  void foundRunningOn(VmState before, Host host) {
+    if (before.observed().getPresence() == Presence.LOST
+        && ledger.era().getNumber() != 0
+        && !new Proofs(ledger).hasProof(before)
+        && !before.host().name().equals(host.name())
+        && !ledger.agent(before.host().name()).getOff()) {
+      ledger.fleet().observe(before.name(), ObservedVm.Builder::clearProcessHash);
+      Journeys.movedUnlogged(ledger.fleet(), before, host.name(), epochMs);
+    }
+  }
+
   void noteDisks(Guest guest) {
     ledger
         .fleet()
@@ -247,7 +278,8 @@ record Presences(Ledger ledger, EventEntries told, long epochMs) {
   /** The VM is present again on the host that the ledger has for it. */
   void restore(String vm, @Nullable VmState before) {
     Fleet fleet = ledger.fleet();
-    fleet.observe(vm, row -> row.setPresence(Presence.PRESENT).clearAwaitedUntilEpochMs());
+    fleet.observe(
+        vm, row -> row.setPresence(Presence.PRESENT).clearAwaitedUntilEpochMs().clearLeft());
     told.ofVm(Kind.FOUND, vm, "");
     NewcomerVms.turnUp(fleet, vm, before);
     fleet.groups().review(fleet.get(vm).group(), epochMs);

@@ -167,11 +167,6 @@ public record ShutOffDefinitions(Ledger ledger) {
                 && Attempts.awaits(attempt, host));
   }
 
-  /** The same for a host whose agent answers. */
-  public String whyItStays(String host, String vm, Function<String, Set<String>> definers) {
-    return whyItStays(host, vm, Listing.getDefaultInstance(), definers);
-  }
-
   /** Why a VM that {@link #staying stays} does, with what the operator can do about it. */
   public String whyItStays(
       String host, String vm, @Nullable Listing listing, Function<String, Set<String>> definers) {

@@ -29,6 +29,9 @@ public final class StorageCensus {
   /** So many of a host's forwards are logged. */
   private static final int MOST_FORWARDS = 4000;
 
+  /** So many of a host's own addresses are logged. */
+  private static final int MOST_ADDRESSES = 64;
+
   private StorageCensus() {}
 
   /**
@@ -84,6 +87,32 @@ public final class StorageCensus {
     List<Forward> listed = listing.getForwardsList().stream().limit(MOST_FORWARDS).toList();
     if (!Set.copyOf(ledger.agent(host).getForwardsList()).containsAll(listed)) {
       record.getForwardsBuilder().addAllForwards(listed);
+    }
+  }
+
+  /** Adds the addresses at which the host could serve disks, if they differ from the ledger's. */
+  static void compareAddresses(
+      Ledger ledger, String host, Listing listing, Reconcile.Builder record) {
+    // Every tap has a link-local address, and those come and go with the guests.
+    List<String> listed =
+        listing.getServesAtList().stream()
+            .filter(address -> !address.startsWith("fe80:"))
+            .limit(MOST_ADDRESSES)
+            .toList();
+    if (!listed.equals(ledger.agent(host).getServesAtList())) {
+      record.getServesAtBuilder().addAllAddresses(listed);
+    }
+  }
+
+  /** Applies what {@link #compareAddresses} has added. */
+  static void noteAddresses(Ledger ledger, String host, Reconcile.Addresses listed) {
+    ledger.putAgent(
+        ledger.agent(host).toBuilder()
+            .clearServesAt()
+            .addAllServesAt(listed.getAddressesList())
+            .build());
+    if (ledger.fleet().hostDrains().out().contains(host)) {
+      ledger.revise();
     }
   }
 

@@ -85,8 +85,10 @@ final class VmStates {
       // A ruling has renewed a move back that had been met. Other hosts may have been called safe
       // since.
       List<String> closed =
-          fleet.scopes().closedIn(List.of(hall), files).stream()
+          files.hostsOf(hall).stream()
+              .map(Host::name)
               .filter(other -> !other.equals(member.getFromHost()))
+              .sorted()
               .toList();
       vm = vm.withRules(vm.rules().withEmptiedHosts(closed));
     } else if (askedBack) {

@@ -114,12 +114,17 @@ final class Troubles {
             Kind.LOST,
             count,
             ReportFigures.count(count) + " lost",
-            ("%s ended with a host or around a move, and %s nowhere: %s. Start each again on any"
-                 + " host, with the XML from `waves definition VM`, or confirm that it is meant to"
-                 + " be gone.")
+            ("%s ended with a host or around a move, and %s nowhere: %s. %s`waves why VM` says"
+                    + " where each can be started. If one is meant to be gone, confirm that with"
+                    + " `waves resolve --gone VM`.")
                 .formatted(
-                    ReportFigures.count(count), count == 1 ? "runs" : "run", quoted(names, count)),
-            Shell.option("waves resolve --gone", names.getFirst()),
+                    ReportFigures.count(count),
+                    count == 1 ? "runs" : "run",
+                    quoted(names, count),
+                    first.stream().anyMatch(RestartAdvice::hasLocalDisks)
+                        ? "A VM with local disks must not be started on another host. "
+                        : ""),
+            Shell.command("waves why", names.getFirst()),
             List.copyOf(names)));
   }
 

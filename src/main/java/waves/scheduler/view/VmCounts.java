@@ -225,6 +225,11 @@ final class VmCounts {
         list(unknown, vm);
       }
       case STAYING, EXCLUDED, CANCELLED, MOVED -> {
+        if (vm.isLeft()
+            && (state != VmStatus.State.MOVED || vm.host().hall().equals(rows.fromHall()))) {
+          // It holds nothing up, so it is not among those that stay in the hall.
+          return;
+        }
         strandedVms += isStranded(vm, state, rows.fromHall()) ? 1 : 0;
         countSettled(state, vm.host().hall(), bytes, EvacuationProgress.switchedEpochMs(vm));
       }

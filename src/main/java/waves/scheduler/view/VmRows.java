@@ -84,7 +84,9 @@ record VmRows(
 
   /** A VM's state by its own record alone. */
   static State atRest(VmState vm) {
-    if (!vm.present()) {
+    if (vm.isLeft()) {
+      return vm.journey().getSwitchedEpochMs() != 0 ? State.MOVED : State.STAYING;
+    } else if (!vm.present()) {
       return vm.missing() ? State.UNKNOWN : State.GONE;
     } else if (vm.due()) {
       return State.WAITING;
@@ -225,7 +227,7 @@ record VmRows(
               state == State.CANCELLED ? retry(vm) : reason.fix(),
               reason.routine());
     }
-    if (vm.present() && vm.shutOff()) {
+    if ((vm.present() || vm.isLeft()) && vm.shutOff()) {
       String off =
           vm.observed().getShutOff().getMayHaveCrashed()
               ? "It is shut off, and may have crashed: it stopped soon after a switchover, or while"
@@ -460,6 +462,9 @@ record VmRows(
   private Reason reason(VmState vm, State state) {
     OpenAttempt flight = flights.get(vm.name());
     String host = vm.host().name();
+    if (vm.isLeft() && flight == null) {
+      return new Reason("It is left on %s on purpose.".formatted(host));
+    }
     return switch (state) {
       case STAYING, EXCLUDED, CANCELLED, MOVED -> {
         Reason settled = withCheck(settled(vm, state), vm);
@@ -569,9 +574,7 @@ record VmRows(
 
   private String gone(VmState vm) {
     String host = vm.host().name();
-    String elsewhere =
-        "To start it elsewhere, take its XML from `%s`."
-            .formatted(Shell.command("waves definition", vm.name()));
+    String elsewhere = RestartAdvice.of(vm);
     if (controls.off().contains(host) && vm.stranded()) {
       return "It is shut off on %s, which was declared off. Its disks count as in use unless you run `%s`. %s"
           .formatted(host, Shell.command("waves leave", vm.name()), elsewhere);
@@ -581,8 +584,8 @@ record VmRows(
       return "It was shut off when it was lost, and %s has not listed it since. %s"
           .formatted(host, elsewhere);
     }
-    return vm.shutOff()
-        ? "It was shut off, and has since been deleted or is to stay on %s. `waves racks` names those that stay."
+    return vm.shutOff() || !vm.seen()
+        ? "It has been deleted, or is shut off on %s and cannot be moved. `waves racks` names the VMs that stay, with the reason."
             .formatted(host)
         : "It no longer runs: it was shut down or deleted, or died with its host.";
   }

@@ -40,6 +40,9 @@ class ProxiesTest implements OpenFiles {
 
   private boolean hasRemoteMount;
 
+  /** The process that writes a pipe which process 1 reads, if any. */
+  private String pipesWriter = "";
+
   @Override
   public Stream<String> serversOf(String pid) {
     return pid.equals("7") ? Stream.of("10.0.0.7") : Stream.of();
@@ -48,6 +51,11 @@ class ProxiesTest implements OpenFiles {
   @Override
   public boolean hasData(String pid) {
     return pid.matches("1|7");
+  }
+
+  @Override
+  public Set<String> pipes(String pid, boolean written) {
+    return pid.equals(written ? pipesWriter : "1") ? Set.of("pipe:[5]") : Set.of();
   }
 
   @Override
@@ -76,6 +84,19 @@ class ProxiesTest implements OpenFiles {
         """;
 
     assertThat(behind(table, "/run/tunnel")).containsExactly("10.0.0.8:22");
+  }
+
+  @Test
+  void aServerWithALocalFileMayAlsoReadFromAnotherMachineThroughAPipe() throws IOException {
+    String table =
+        """
+        u_str ESTAB 0 0 /run/own 11 * 12 users:(("nbdkit",pid=1,fd=4))
+        tcp   ESTAB 0 0 10.0.0.1:40002 10.0.0.8:22 users:(("ssh",pid=9,fd=3))
+        """;
+    assertThat(behind(table, "/run/own")).isEmpty();
+
+    pipesWriter = "9";
+    assertThat(behind(table, "/run/own")).containsExactly(Store.BEHIND_LOCAL);
   }
 
   @Test

@@ -226,6 +226,12 @@ final class VolumesTest {
             Files.createSymbolicLink(root.resolve("link"), Path.of("vms/web")).toString(), false);
     assertThat(host(1, "nfs4 filer:/vms rw,addr=10.0.0.100").servers(linked))
         .containsExactly("10.0.0.100");
+    assertThat(host(1, "nfs4 filer:/vms rw,proto=tcp,port=0,addr=10.0.0.100").servers(linked))
+        .containsExactly("10.0.0.100#2049");
+    assertThat(
+            host(1, "nfs filer:/vms rw,proto=tcp6,port=20,mountport=7,addr=fd00::1")
+                .servers(linked))
+        .containsExactly("fd00::1#20");
     assertThat(host(1, LOCAL).servers(linked)).isEmpty();
   }
 

@@ -15,11 +15,17 @@ import waves.site.Vm;
 
 /** Where a tenant boots a guest, or old files list one, must not decide where others are sent. */
 class BootedMembersTest {
-  @Test
-  void aMemberThatWasDrainedWithinItsHallAndIsBootedInAnotherLeadsNoMateThere() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMemberThatWasDrainedWithinItsHallAndIsBootedInAnotherLeadsNoMateThere(boolean inFormat5) {
     LedgerFixture log = surveyed(with(with(SITE, row("db1").on("b1")), row("db2").on("b2")));
     log.give("drain { hosts: 'b1' }");
     log.cross("db1", "b3", false);
+    if (inFormat5) {
+      log.ledger.tables().begin();
+      log.ledger.fleet().observe("db1", row -> row.getDrainedFromBuilder().clearToHall());
+      log.ledger.tables().end();
+    }
 
     log.list("b3");
     log.list("a3", row("db1"));

@@ -83,6 +83,20 @@ class LateOutcomesTest {
     assertThat(log.boundFor("lone")).containsExactly("b");
   }
 
+  @Test
+  void aMoveBackThatARestoreRenewsMayUseOnlyTheHostThatItsVmLeft() {
+    log.give("evacuate { hosts: 'a1' }");
+    long attempt = log.admit("lone", "b1", false);
+    log.apply(Entry.newBuilder().setDisks(Disks.newBuilder().setBeginsEra(true)));
+    assertAccepted(log.move("lone", true));
+    log.apply(
+        Entry.newBuilder()
+            .setRuling(Ruling.newBuilder().setAttempt(attempt).setAtDestination(true)));
+
+    assertThat(log.boundFor("lone")).containsExactly("a");
+    assertThat(log.get("lone").vm().rules().emptiedHosts()).containsExactly("a2", "a3");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aReturnFetchesNoMemberWithoutItsMate(boolean mateCameLater) {

@@ -23,6 +23,7 @@ import waves.control.leader.storage.DiskDependents;
 import waves.control.leader.storage.DiskFolders;
 import waves.control.ledger.Attempts;
 import waves.control.ledger.AutostartRight;
+import waves.control.ledger.DefinitionCensus;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.ListingCheck;
 import waves.control.ledger.ShutOffDefinitions;
@@ -250,6 +251,10 @@ public final class AgentRegistry {
     Session session = session(host);
     unheard.remove(host);
     session.connected = false;
+    if (session.listing instanceof Listing last
+        && new DefinitionCensus(ledger).lastWord(host, last) instanceof Reconcile record) {
+      outbox.submit(Entry.newBuilder().setReconcile(record), (_, _) -> {});
+    }
     session.listing = null;
     dependents.disconnected(host);
     unlisted.remove(session);
@@ -557,7 +562,8 @@ public final class AgentRegistry {
 
   /** Why a shut-off VM that is no row of the ledger stays on the host. */
   public String whyItStays(String host, String vm) {
-    return new ShutOffDefinitions(ledger).whyItStays(host, vm, definers::of);
+    Listing listing = find(host) instanceof Session session ? session.listing : null;
+    return new ShutOffDefinitions(ledger).whyItStays(host, vm, listing, definers::of);
   }
 
   private boolean isElsewhere(String vm, String host) {

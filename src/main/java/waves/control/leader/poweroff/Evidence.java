@@ -58,8 +58,10 @@ public record Evidence(
   private Verdict weigh(Verdict guests, Finding disks) {
     if (guests.reason() != null) {
       return guests;
-    } else if (disks.kind() == Finding.Kind.OCCUPIED) {
-      return new Verdict(State.OCCUPIED, disks.reason());
+    }
+    Finding held = disks.and(outsiders);
+    if (held.kind() == Finding.Kind.OCCUPIED) {
+      return new Verdict(State.OCCUPIED, held.reason());
     }
     Finding all = outsiders.and(disks).and(proof).and(cloud);
     return switch (all.kind()) {

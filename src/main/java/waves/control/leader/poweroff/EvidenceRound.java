@@ -203,7 +203,7 @@ public final class EvidenceRound {
       return all;
     }
     return unlessUnheard(
-        all,
+        all.and(forItsDrains(host).behindRelays()),
         other ->
             other.equals(host)
                 || ledger.fleet().hostDrains().all().stream()

@@ -24,6 +24,7 @@ import waves.control.leader.storage.Finding;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.ListingCheck;
+import waves.control.ledger.ShutOffVms;
 import waves.control.ledger.inventory.HallRack;
 import waves.control.proto.AgentState;
 import waves.control.proto.Listing;
@@ -279,12 +280,45 @@ public final class RackCheck {
       }
     }
     doubts.values().removeIf(Finding::isClear);
+    Map<AgentState, Finding> shutOff = outsidersWithShutOffVms();
     return host ->
-        doubts.entrySet().stream()
-            .filter(each -> mayStandBeside(each.getKey(), host))
-            .map(Map.Entry::getValue)
-            .findFirst()
-            .orElse(Finding.CLEAR);
+        firstBeside(host, doubts)
+            .and(
+                shutOff.isEmpty() || new ShutOffVms(ledger).rackLeavesAll(host)
+                    ? Finding.CLEAR
+                    : firstBeside(host, shutOff));
+  }
+
+  private static Finding firstBeside(Host host, Map<AgentState, Finding> ofOutsiders) {
+    return ofOutsiders.entrySet().stream()
+        .filter(each -> mayStandBeside(each.getKey(), host))
+        .map(Map.Entry::getValue)
+        .findFirst()
+        .orElse(Finding.CLEAR);
+  }
+
+  /** Files that drop a host do not give up the shut-off VMs that nobody has left there. */
+  private Map<AgentState, Finding> outsidersWithShutOffVms() {
+    Map<AgentState, Finding> found = new LinkedHashMap<>();
+    for (AgentState agent : ledger.outsiders()) {
+      String host = agent.getHost();
+      List<String> vms = new ShutOffVms(ledger).notLeft(host, registry.currentListing(host));
+      if (!vms.isEmpty()) {
+        boolean isPlaced = !agent.getLastHall().isEmpty();
+        found.put(
+            agent,
+            new Finding(
+                isPlaced ? Finding.Kind.OCCUPIED : Finding.Kind.UNKNOWN,
+                "host %s, which hosts.csv lacks, %s this rack, and holds the shut-off VM %s%s; add it to hosts.csv, or run `%s`"
+                    .formatted(
+                        quote(host),
+                        isPlaced ? "last stood in" : "may stand in",
+                        vms.getFirst(),
+                        vms.size() > 1 ? " and others" : "",
+                        Shell.option("waves leave --host", host))));
+      }
+    }
+    return found;
   }
 
   private static boolean mayStandBeside(AgentState outsider, Host host) {

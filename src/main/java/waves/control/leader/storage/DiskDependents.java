@@ -241,6 +241,8 @@ public final class DiskDependents {
     private final Map<String, Finding> inHalls = new HashMap<>();
     private final Supplier<Finding> unplaced =
         Suppliers.memoize(() -> unplacedServer().and(untracedServer()));
+    private final Supplier<Finding> behindRelays =
+        Suppliers.memoize(() -> unplaced(Store.BEHIND_LOCAL, false).and(untracedServer()));
     private final Supplier<Predicate<String>> isNobodys = Suppliers.memoize(this::nobodysAddresses);
 
     /** Of the guests that any machine may be serving. */
@@ -293,7 +295,15 @@ public final class DiskDependents {
       return unplaced.get().and(ofOldAgents);
     }
 
-    /** Of those, and of the stores that could stand in any rack of this hall. */
+    /** Of the servers that cannot be followed, behind which any disk server may stand. */
+    public Finding behindRelays() {
+      return behindRelays.get();
+    }
+
+    /**
+     * Of the servers that could stand in any hall, and of the stores that could stand in any rack
+     * of this hall.
+     */
     public Finding inAnyRack(String hall) {
       return inHalls.computeIfAbsent(hall, _ -> misplacedStore(hall).and(inAnyHall()));
     }

@@ -110,6 +110,11 @@ public record VmState(
     return shutOff() && observed.getPresence() == Presence.LOST;
   }
 
+  /** Whether the operator has left it shut off on its host, which still has it. */
+  public boolean isLeft() {
+    return observed.getPresence() == Presence.GONE && observed.getLeft();
+  }
+
   /** Whether its host does not list it and none ever did, so that it may yet run there. */
   public boolean missing() {
     return observed.getPresence() == Presence.UNKNOWN;
