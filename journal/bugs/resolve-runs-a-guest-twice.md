@@ -9,6 +9,9 @@ whose agent was down or which the files lacked. `waves resolve VM` then resumed 
 
 **Cost.** One silent host anywhere holds up `resolve VM`, and so keeps that guest stopped, until its agent is back or it is declared off. The refusal names the host.
 
-**Tests.** `DoubtTest.aGuestIsNotGivenBackWhileASilentHostMayRunIt`, and `norWhileAHostThatTheFilesLackRunsIt`.
+**The first fix had no way round a live but silent host,** other than to declare it off falsely. 6 of 200 trials of `bench/faults --cold` then had long pauses, while some unrelated host was cut off.
+`resolve VM --anyway` is now the operator's word that no silent host runs the guest. The simulated operator gives it only when that is true, so the audit needed no new excuse.
+
+**Tests.** `DoubtTest.aGuestIsNotGivenBackWhileASilentHostMayRunIt`, and the two that follow it.
 `anEarlierAttemptsDoubtResolvesNoLaterOne` had a silent destination pass, and now demands the refusal before it declares that host off.
 `RegionNightsTest.aVmWhoseCommitIsRevertedLate…` declares it off too.

@@ -337,8 +337,17 @@ public final class Simulation {
   private boolean resolve(@Nullable Attempt attempt) {
     Outcome outcome = attempt == null ? Outcome.ABORTED : attempt.getOutcome();
     if (attempt != null && outcome == Outcome.COMMITTED) {
-      operator.ask(Command.newBuilder().setResolveVm(attempt.getVm()), _ -> {});
+      operator.ask(wordOn(attempt.getVm()), _ -> {});
     }
     return outcome == Outcome.COMMITTED || outcome == Outcome.UNDECIDED;
+  }
+
+  /** The operator has looked at every host, and so vouches for the silent ones if that is true. */
+  Command.Builder wordOn(String vm) {
+    return Command.newBuilder()
+        .setResolveVm(vm)
+        .setAnyway(
+            halls.hosts.values().stream()
+                .noneMatch(host -> host.hypervisor.running().contains(vm)));
   }
 }

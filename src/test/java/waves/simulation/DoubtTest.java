@@ -520,7 +520,18 @@ class DoubtTest {
   }
 
   @Test
-  void norWhileAHostThatTheFilesLackRunsIt() {
+  void butItIsOnTheWordThatNoSilentHostRunsIt() {
+    String destination = inDoubt();
+    drill.fault(Fault.Action.CUT, destination.equals("b2") ? "b1" : "b2", 60).pass(10);
+
+    assertThat(resolve().getMessage()).contains("--anyway");
+    assertThat(drill.ask(Command.newBuilder().setResolveVm(VM).setAnyway(true)).getResult())
+        .isEqualTo(ACCEPTED);
+    assertThat(drill.pass(0.2).runs(VM)).containsExactly("a0", destination, "a0");
+  }
+
+  @Test
+  void aGuestIsNotGivenBackWhileAHostThatTheFilesLackRunsIt() {
     String destination = powerFailsAfterTheResume();
     hostOff(destination);
     String spare = destination.equals("b2") ? "b1" : "b2";

@@ -17,6 +17,7 @@ import waves.KnownBug;
 import waves.audit.evidence.Event;
 import waves.control.ledger.Eras;
 import waves.control.ledger.inventory.Inventories;
+import waves.control.proto.AskDrain;
 import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.EventRecord;
@@ -96,6 +97,56 @@ class RestoreTest {
     assertThat(row().reason()).contains("If it ran on %s, its newest disks".formatted(destination));
     drill.ask(Command.newBuilder().setResolveVm(VM));
     assertThat(drill.pass(10).ledger().attempts().all()).isEmpty();
+  }
+
+  @Test
+  void aGuestThatHasMovedOnIsNotToBeBootedAgain() {
+    drill = Drill.restorable(Drill.hall(1, vm -> vm.withDisks(new VmDisks("", 1L << 30, 0.0))));
+    backUpInMidCopy();
+    drill.until(() -> drill.runs(VM).size() == 2).pass(10);
+    drill.ask(Command.newBuilder().setDrain(AskDrain.newBuilder().addHosts(destination)));
+    String third = drill.until(() -> drill.runs(VM).size() == 3).pass(10).runs(VM).getLast();
+    restore();
+
+    assertThat(drill.pass(60).ledger().attempts().all()).hasSize(1);
+    assertThat(row().reason()).contains("runs on " + third).doesNotContain("boot it");
+    assertThat(drill.ask(Command.newBuilder().setResolveVm(VM)).getResult())
+        .isEqualTo(Reply.Result.ACCEPTED);
+    assertThat(drill.pass(30).runs(VM)).hasSize(3);
+    assertThat(row().host()).isEqualTo(third);
+  }
+
+  @Test
+  void aVmThatIsShutOffAtItsSourceHasMoreThanTheDestinationsCopy() {
+    List<String> defined = new ArrayList<>();
+    drill =
+        new Drill(
+            Drill.hall(1),
+            Spoilt.listings((host, listing) ->
+                listing.addAllShutOff(host.equals(SOURCE) ? defined : List.of())));
+    drill.simulation.log.disks = Map.of("all", 1L);
+    drill.at(
+        Fault.Step.RECEIVED,
+        _ -> {
+          drill.fault(Fault.Action.KILL, Fault.Kind.ALL_SCHEDULERS, 20);
+          drill.simulation.log.disks = Map.of("all", 2L);
+        });
+    backUpInMidCopy();
+    drill.untilSeen(Event.Stopped.class).pass(5);
+    defined.add(VM);
+    drill.simulation.halls.host(SOURCE).shutDown(VM);
+    // Real agents start over in a new era.
+    drill.pass(25);
+    Drill.hall(1).site().hosts().forEach(host -> drill.fault(Fault.Action.KILL, host.name(), 0.2));
+    drill.pass(30);
+
+    assertThat(stateOn(destination)).isEqualTo(GuestState.PAUSED);
+    assertThat(row().reason()).contains(SOURCE + " has the VM shut off");
+    Reply reply = resolve();
+    assertThat(reply.getResult()).as(reply.getMessage()).isEqualTo(Reply.Result.ACCEPTED);
+    drill.pass(5);
+    assertThat(stateOn(destination)).isEqualTo(GuestState.ABSENT);
+    assertThat(drill.ledger().attempts().all()).isEmpty();
   }
 
   @Test

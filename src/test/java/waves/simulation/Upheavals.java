@@ -15,7 +15,6 @@ import waves.control.leader.LeaderView;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.Attempt;
-import waves.control.proto.Command;
 import waves.control.proto.GuestState;
 import waves.control.proto.Outcome;
 import waves.control.proto.Step;
@@ -175,7 +174,7 @@ final class Upheavals {
         continue;
       }
       if (isHeldAtSource(attempt)) {
-        simulation.operator.ask(Command.newBuilder().setResolveVm(attempt.getVm()), _ -> {});
+        simulation.operator.ask(simulation.wordOn(attempt.getVm()), _ -> {});
       } else {
         hypervisor(attempt.getDestination()).resume(attempt);
       }

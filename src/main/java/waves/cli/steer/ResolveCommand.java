@@ -29,7 +29,9 @@ final class ResolveCommand extends SteeringCommand {
 
   @Option(
       names = "--anyway",
-      description = "With --host-off: something else answers at the address of that host.")
+      description =
+          "With --host-off: something else answers at the address of that host. With a VM: no"
+              + " silent host runs it.")
   boolean anyway;
 
   @Option(
@@ -43,10 +45,10 @@ final class ResolveCommand extends SteeringCommand {
   public void ask(Builder command, ApiClient client) {
     if (Stream.of(vm, hostOff, gone).filter(Objects::nonNull).count() != 1) {
       throw new BadInput("Give one of VM, --host-off HOST and --gone VM.");
-    } else if (anyway && hostOff == null) {
-      throw new BadInput("--anyway goes only with --host-off.");
+    } else if (anyway && gone != null) {
+      throw new BadInput("--anyway goes only with --host-off or a VM.");
     } else if (vm != null) {
-      command.setResolveVm(vm);
+      command.setResolveVm(vm).setAnyway(anyway);
     } else if (hostOff != null) {
       command.setResolveHostOff(hostOff).setAnyway(anyway);
     } else if (gone != null) {

@@ -213,7 +213,10 @@ public final class LeaderView {
     if (flight.attempt.getDoubted()) {
       Doubt doubt = Doubt.of(flight, ledger);
       boolean noCopy = doubt.source() == Doubt.Held.NOTHING;
-      return new Hindrance(doubt.words(), noCopy ? GuestState.ABSENT : GuestState.UNKNOWN, false);
+      return new Hindrance(
+          doubt.words(registry.secondCopies.otherHostOf(flight.vm.name())),
+          noCopy ? GuestState.ABSENT : GuestState.UNKNOWN,
+          false);
     }
     String source = flight.reports.source().getTrouble();
     String destination = flight.reports.destination().getTrouble();
@@ -227,6 +230,16 @@ public final class LeaderView {
     } else if (flight.undecided()
         && flight.delivery.stuckAt() instanceof DeliveryWatch.Layer layer) {
       return new Hindrance(layer.words(flight), GuestState.UNKNOWN, false);
+    } else if (flights.isInDoubt(flight)
+        && destination.isEmpty()
+        && copy != GuestState.ABSENT
+        && !flight.attempt.getShutOff()
+        && flight.receiver.definesShutOff(flight.vm.name())) {
+      return new Hindrance(
+          "%s has it shut off. If its owner shut it down there, end the stopped copy on %s before you resolve it, or that copy resumes"
+              .formatted(flight.receiver.host, flight.sender.host),
+          copy,
+          false);
     } else if (!source.isEmpty() && flight.attempt.getOutcome() != Outcome.COMMITTED) {
       return new Hindrance("On %s: %s".formatted(flight.sender.host, source), copy, false);
     } else if (!destination.isEmpty()) {

@@ -114,8 +114,9 @@ final class CommandReader {
             || evacuate.getRacksCount() + evacuate.getHostsCount() + evacuate.getLikeCount() > 0)) {
       throw new BadInput(
           "The way back takes no inventory, racks, hosts or plan. Survey new files first.");
-    } else if (command.getAnyway() && !command.hasResolveHostOff()) {
-      throw new BadInput("Here \"anyway\" goes only with resolve_host_off. Evacuate has its own.");
+    } else if (command.getAnyway() && !command.hasResolveHostOff() && !command.hasResolveVm()) {
+      throw new BadInput(
+          "Here \"anyway\" goes only with resolve_host_off or resolve_vm. Evacuate has its own.");
     } else if (command.getMove().getBack() && !command.getMove().getTo().isEmpty()) {
       throw new BadInput("Move the VMs back or to a target, but not both.");
     } else if (command.getRebalance().getMovesCount() > 0) {

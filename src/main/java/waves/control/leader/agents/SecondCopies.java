@@ -2,6 +2,7 @@ package waves.control.leader.agents;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import waves.control.leader.leases.Session;
 import waves.control.ledger.Attempts;
@@ -73,6 +74,15 @@ public final class SecondCopies {
           }
         }));
     return found;
+  }
+
+  /** A host that runs the VM though it neither owns it nor has a part in a move of it. */
+  public Optional<String> otherHostOf(String vm) {
+    return suspects.entrySet().stream()
+        .filter(one -> one.getValue().containsKey(vm) && runsOn(one.getKey(), vm))
+        .map(Map.Entry::getKey)
+        .sorted()
+        .findFirst();
   }
 
   /** By the listing as it was sent, in which a guest that its owner has paused does not run. */

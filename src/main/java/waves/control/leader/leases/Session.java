@@ -109,6 +109,11 @@ public final class Session {
         && listing.getGuestsList().stream().noneMatch(guest -> guest.getVm().equals(vm));
   }
 
+  /** Whether that listing has a definition of this name with no process. */
+  public boolean definesShutOff(String vm) {
+    return listing != null && sent.getShutOffList().contains(vm);
+  }
+
   /** The memory that its hypervisor starts a guest with, or 0 if it has not listed that guest. */
   public long bootBytes(String vm) {
     return listed(vm).map(guest -> guest.getMemoryBytes() - guest.getPluggedBytes()).orElse(0L);

@@ -1,5 +1,6 @@
 package waves.control.leader.moves;
 
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.leases.LeaderAttempt;
 import waves.control.leader.leases.Session;
@@ -103,15 +104,38 @@ public record Doubt(LeaderAttempt flight, Held source, Held destination) {
     return source == Held.RUNNING_GUEST || destination == Held.RUNNING_GUEST;
   }
 
-  /** For status: what the doubt waits for. */
-  public String words() {
+  /** Whether both hosts say that they have no copy to resume or to drop. */
+  boolean isWithoutCopies() {
+    return source == Held.NOTHING && destination == Held.NOTHING;
+  }
+
+  /** Whether the source has the VM shut off, and the destination's copy has never run. */
+  boolean isShutOffAtSource() {
+    return source == Held.NOTHING
+        && flight.attempt.getOutcome() != Outcome.COMMITTED
+        && flight.reports.destination().getNeverResumed()
+        && flight.sender.definesShutOff(flight.vm.name());
+  }
+
+  /** For status: what the doubt waits for, given any third host that runs the guest. */
+  public String words(Optional<String> thirdHost) {
     String from = flight.sender.host;
     String to = flight.receiver.host;
     if (!needsOperator()) {
       return "No copy is resumed or dropped until %s has said what it holds; if that host is off, resolve the host"
           .formatted(source == Held.UNKNOWN ? from : to);
-    } else if (source == Held.NOTHING && destination == Held.NOTHING) {
-      return "Neither host has the guest. If it ran on %2$s, its newest disks are there, so boot it there. If not, resolve it, which sets those aside, and boot it on %1$s"
+    } else if (thirdHost.isPresent()) {
+      return "The guest runs on %s, so start it nowhere else. %s"
+          .formatted(
+              thirdHost.get(),
+              isWithoutCopies()
+                  ? "Resolve it, which resumes nothing"
+                  : "End the stopped copy on " + (source == Held.STOPPED_COPY ? from : to));
+    } else if (isWithoutCopies()) {
+      return "Neither host runs the guest. First make sure that it has not moved on to another host, where it may be shut off. If it ran on %2$s, its newest disks are there, so boot it there. If not, resolve it, which sets those aside, and boot it on %1$s"
+          .formatted(from, to);
+    } else if (isShutOffAtSource()) {
+      return "%1$s has the VM shut off, and %2$s keeps a stopped copy. If the guest has run on %1$s since that copy was made, resolve it, which ends the copy. Resume the copy by hand only if it has not"
           .formatted(from, to);
     }
     return source == Held.STOPPED_COPY

@@ -25,6 +25,9 @@ public final class Resolutions {
    */
   private static final double RELISTING_S = 9.5;
 
+  /** The wait for any host but the source, if the operator vouches for those that are silent. */
+  private static final double BRIEF_RELISTING_S = 2;
+
   private record Held(Command command, DoubleConsumer submit, long relist, double sinceS) {}
 
   private final Ledger ledger;
@@ -70,11 +73,13 @@ public final class Resolutions {
         each.command.hasResolveHostOff()
             && nowS < rollCallEndsAtS
             && !registry.isConnected(each.command.getResolveHostOff());
+    double waitedS = nowS - each.sinceS;
     boolean listing =
-        nowS - each.sinceS < RELISTING_S
-            && (registry.isCallingRoll()
-                || hosts()
-                    .anyMatch(host -> registry.isConnected(host) && !isThrough(host, each.relist)));
+        waitedS < RELISTING_S
+            && (each.command.getAnyway() && waitedS >= BRIEF_RELISTING_S
+                ? inDoubt(each.command) instanceof LeaderAttempt flight
+                    && isListing(flight.sender.host, each)
+                : registry.isCallingRoll() || hosts().anyMatch(host -> isListing(host, each)));
     if (unheard || listing) {
       held.add(each);
     } else {
@@ -94,7 +99,7 @@ public final class Resolutions {
     LeaderAttempt flight = inDoubt(command);
     String objection =
         switch (command.getBodyCase()) {
-          case RESOLVE_VM -> againstResuming(command.getResolveVm(), flight);
+          case RESOLVE_VM -> againstResuming(command.getResolveVm(), command.getAnyway(), flight);
           case RESOLVE_HOST_OFF -> againstOff(command.getResolveHostOff(), nowS);
           default -> null;
         };
@@ -122,7 +127,8 @@ public final class Resolutions {
         .orElse(null);
   }
 
-  private @Nullable String againstResuming(String vm, @Nullable LeaderAttempt flight) {
+  private @Nullable String againstResuming(
+      String vm, boolean anyway, @Nullable LeaderAttempt flight) {
     if (flight == null) {
       return "the destination of %s has not reported it gone; if that host is off, resolve the host"
           .formatted(vm);
@@ -138,9 +144,10 @@ public final class Resolutions {
       return "%s does not answer, so it is not known to hold its copy of %s; start its agent, or if that host is off, resolve the host first"
           .formatted(source, vm);
     }
-    if (flight.reports.source().getCopy() == GuestState.ABSENT
-        && !flight.attempt.getDoubted()
-        && ledger.agent(flight.receiver.host).getOff()) {
+    if (flight.attempt.getDoubted()
+        ? Doubt.of(flight, ledger).isWithoutCopies()
+        : flight.reports.source().getCopy() == GuestState.ABSENT
+            && ledger.agent(flight.receiver.host).getOff()) {
       return null; // No copy is left that could run beside another.
     }
     // The source's own report says what it holds, and its listing may be from before the stop.
@@ -152,9 +159,9 @@ public final class Resolutions {
                     "%s is on %s, so it could run twice; end either that guest or the stopped copy on %s"
                         .formatted(vm, host, source)),
             others.stream()
-                .filter(host -> !hasListed(host))
+                .filter(host -> !anyway && !hasListed(host))
                 .map(host ->
-                    "%s does not answer, and %s could run twice if it has been booted there; start its agent, or if that host is off, resolve the host first"
+                    "%s does not answer, and %s could run twice if it has been booted there; start its agent, or if you know that no silent host runs the guest, add --anyway"
                         .formatted(host, vm)))
         .findFirst()
         .orElse(null);
@@ -173,13 +180,18 @@ public final class Resolutions {
         && (session.isThroughWith(session.relist) || session.isThroughWith(request));
   }
 
+  private boolean isListing(String host, Held word) {
+    return registry.isConnected(host) && !isThrough(host, word.relist);
+  }
+
   private boolean hasListed(String host) {
     return isThrough(host, relist) && registry.session(host).hypervisorAnswers();
   }
 
   /** Whether the destination has the guest whole, and the source has nothing to resume. */
   private boolean holdsOnlyCopy(LeaderAttempt flight) {
-    return !ledger.agent(flight.receiver.host).getOff()
+    return !(flight.attempt.getDoubted() && Doubt.of(flight, ledger).isShutOffAtSource())
+        && !ledger.agent(flight.receiver.host).getOff()
         && flight.reports.destination().getCopy() == GuestState.PAUSED
         && (ledger.agent(flight.sender.host).getOff()
             || flight.reports.source().getCopy() == GuestState.ABSENT);

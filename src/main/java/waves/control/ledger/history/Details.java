@@ -129,7 +129,8 @@ public final class Details {
               + each(" ", command.getLeave().getVmsList());
       case SET_VM_LIMITS -> limits(command.getSetVmLimits());
       case RESOLVE_HOST_OFF -> "resolve --host-off " + command.getResolveHostOff();
-      case RESOLVE_VM -> "resolve " + command.getResolveVm();
+      case RESOLVE_VM ->
+          "resolve " + command.getResolveVm() + only(command.getAnyway(), " --anyway");
       case RESOLVE_GONE -> "resolve --gone " + command.getResolveGone();
       case REVOKE -> "revoke " + command.getRevoke();
       case BODY_NOT_SET -> "";
