@@ -127,9 +127,9 @@ record Relocation(Map<Disk, MovedDisk> copies, Map<String, MovedDisk> files) {
       return Set.of();
     }
     Set<Disk> open = onlyIn(chains, _ -> true);
-    for (Disk disk :
-        Iterables.filter(DomainDisks.of(nextBoot(domain, libvirt)), each -> !open.contains(each))) {
-      for (Disk image : BackingFiles.chainOf(DomainDisks.asFarAsKnown(disk, libvirt))) {
+    Element next = nextBoot(domain, libvirt);
+    for (Disk disk : Iterables.filter(DomainDisks.of(next), each -> !open.contains(each))) {
+      for (Disk image : BackingFiles.chainOf(disk, next, libvirt)) {
         if (copied.stream().anyMatch(path -> isFile(image, path))) {
           throw new IOException(
               "its next boot needs %s as a backing image, which this move would set aside. Restart it from its stored definition, or undo that with `virsh edit`"
