@@ -12,7 +12,7 @@
 None looked at another host, and each took an empty list for a proof.
 
 **Decision.** `DomainImages` reads what each domain needs, and turns whatever it cannot read into a doubt about that domain. `ImageUsage` alone gives the verdict: used, free or unknown.
-For a store, the leader puts the question to every host of the store (`ImagePolls`), and judges the hosts that it cannot ask by the log (`UnaskedHosts`).
+For a store, the leader puts the question to every host (`ImagePolls`), and judges the hosts that it cannot ask by the log (`UnaskedHosts`).
 
 ## Asking other hosts
 
@@ -52,4 +52,19 @@ The manual had promised that a running guest moves though another domain names i
 
 - The first version read the notes of lent copies in every store for each verdict. `DiskIdentityIT.aStoreThatTheGuestDoesNotUseIsNotTouched` showed that one failing store then stopped moves on all others.
   Only the question whether a file may serve as a template reads them now, and only in that file's store.
+- The leader first asked only the hosts whose agents had the store, and judged the rest by the paths in their listings. A tester lost three bases to a host that only mounted it ([the bug](bugs/host-without-the-store-option-loses-its-clones-base.md)).
 - Comparing inodes everywhere seemed simplest. But a seed's hidden name and its guest's disk are one inode, so no seed could have been deleted. Renaming goes by directory entries, and only writing goes by inodes.
+
+## Leads that were tried
+
+Each came from a model-run reading of the code that moves belongings, and suspected lost data. They were run on real libvirt hosts at 8960ee47, except where the table says otherwise.
+
+| lead | result |
+| --- | --- |
+| An old snapshot names a disk that another running guest has now. | The survey names both guests as writers of that disk, and neither moves. |
+| The destination keeps a snapshot or a checkpoint that the source lacks. | It showed, and is [fixed](bugs/stale-records-join-an-arriving-guest.md). |
+| A snapshot names a file that has gone at the source, and is another guest's at the destination. | The survey names the guest, and it stays. |
+| A shut-off clone names its disk by a pool that is not active. | Its base stays in place. |
+| An arriving guest is given the image of one that is leaving, between that one's stop and the setting aside. | The window could not be hit from outside. `ImageUsageTest.anImageThatIsAboutToBeSetAsideIsNoTemplate` shows that it is closed. |
+| Two shut-off domains name one disk by two hard links. | The survey names both, and neither moves. |
+| A power cut drops unsynced writes, or the store is real NFS. | Not tried. An image whose host has rebooted since its move began is now marked as kept, since its times may have been undone. |

@@ -13,7 +13,11 @@ prove a replica, and sound guests would be refused. Block devices have no lock t
 because a replica that is kept up to date passes the source's writes on, but none back. A token also proves storage that names could not, so such sites need no `&same=`.
 A survey has no second round, so there the source leaves a token, and the destination looks for it. That only foresees the proof: a replica at the same address passes the survey, and is refused at the move.
 
-**Left.** Block devices, network disks, and folders that the destination's agent may not write are still known by WWID or address alone. Requiring `&same=` for all of those would
+**Fix for RBD.** Ceph gives each image an id when it is made, and a mirror or an imported copy has another. Under libvirt, both agents read that id with the guest's own login, and the destination refuses another (`RbdIdentities`).
+That needs no write, unlike a token in the image's metadata, which a guest's key may not be allowed to set. It costs each end one `rbd info` for each disk that stays, before the copy begins. An id that one end cannot read proves nothing,
+and the move goes on by address as before. `CephIT.anotherImageOfTheSameNameAtTheSameAddressIsRefused` tests it. No pair of real mirrored clusters was tried.
+
+**Left.** Block devices, RBD images under bare QEMU, other network disks, and folders that the destination's agent may not write are still known by WWID or address alone. Requiring `&same=` for all of those would
 refuse every guest on Ceph or iSCSI by default, and an operator would answer with one prefix that also turns off the checks that do work.
 
 **Tests.** `VolumesTest.aReplicaAtTheSameAddressIsAnotherVolume` and those after it. `andSoIsAReplicaOfANetworkDisk` is expected to fail.

@@ -1,5 +1,6 @@
 package waves.agent;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.SharedImages;
 import waves.agent.stream.StreamServer;
 import waves.agent.stream.StreamSettings;
+import waves.control.guests.ImageUses;
 import waves.control.host.HostAgent;
 import waves.control.host.TransferEffects;
 import waves.control.proto.DeleteDisks;
@@ -19,6 +21,7 @@ import waves.control.proto.ImageAnswer;
 import waves.control.proto.ImageQuestion;
 import waves.control.proto.Lane;
 import waves.control.proto.Letter;
+import waves.control.proto.ToScheduler;
 import waves.control.proto.Transfer;
 
 /** The transfers that one incarnation takes part in. It runs on the loop. */
@@ -57,7 +60,15 @@ final class AgentSeeds implements TransferEffects {
 
   @Override
   public void asked(String scheduler, ImageQuestion question) {
-    questions.ifPresent(own -> own.asked(scheduler, question));
+    if (questions.orElse(null) instanceof ImageQuestions own) {
+      own.asked(scheduler, question);
+    } else { // Its guests have no images.
+      ImageAnswer.Builder answer =
+          ImageAnswer.newBuilder()
+              .setNumber(question.getNumber())
+              .addAllUses(Collections.nCopies(question.getImagesCount(), ImageUses.FREE));
+      host.schedulers().send(scheduler, ToScheduler.newBuilder().setImageAnswer(answer).build());
+    }
   }
 
   @Override

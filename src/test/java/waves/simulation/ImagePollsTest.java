@@ -148,7 +148,14 @@ final class ImagePollsTest implements SchedulerEffects {
   }
 
   @Test
-  void aHostThatWasNotToldOfTheStoreMayStillUseTheImage() {
+  void aHostThatWasNotToldOfTheStoreIsAskedToo() {
+    list("a1", withStore().clearDiskFolders());
+    polls.asked("a0", QUESTION, 0);
+    assertThat(asked).containsOnlyKeys("a0", "a1");
+  }
+
+  @Test
+  void anOlderOneIsJudgedByThePathsThatItLists() {
     list("a1", Listing.newBuilder().addGuests(guest("", PATH)));
     assertThat(verdict()).isEqualTo(ImageUses.used("on a1, vm1 uses it"));
   }

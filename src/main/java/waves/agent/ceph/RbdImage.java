@@ -3,6 +3,7 @@ package waves.agent.ceph;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import waves.site.Json;
 
 /**
  * An image in a Ceph cluster.
@@ -14,6 +15,9 @@ public record RbdImage(CephLogin login, String name) {
   public static final String PROTOCOL = "rbd";
 
   private static final Duration LIMIT = Duration.ofSeconds(30);
+
+  /** A move waits for the id. */
+  private static final Duration ID_LIMIT = Duration.ofSeconds(10);
 
   /**
    * Reads the image's header and first object, as QEMU does to describe it, and takes no lock. It
@@ -31,6 +35,12 @@ public record RbdImage(CephLogin login, String name) {
     } finally {
       export.destroyForcibly();
     }
+  }
+
+  /** The id that Ceph gave the image when it was made. No mirror or imported copy has the same. */
+  public String id() throws IOException {
+    byte[] info = login.run("rbd", List.of("info", "--format=json", "--", name), ID_LIMIT);
+    return Json.MAPPER.readTree(info).path("id").asText();
   }
 
   @Override

@@ -7,7 +7,8 @@ import waves.control.proto.OfferedFile;
  * A file that goes with a guest byte for byte. An ordinary disk is not one: its copy holds only
  * what the guest can read, which would drop snapshots and would decrypt.
  *
- * @param store the store whose folder holds it, or empty for a local file, even outside any folder
+ * @param store the store whose folder holds it, or empty for a local file, even outside any folder.
+ *     A local backing image has the store of its overlay, since it goes only where that goes
  * @param readOnly true for one that other guests may use too, such as an ISO, a kernel or a
  *     template. It stays at the source as well. False for the guest's own, which is set aside
  * @param backing the path of its backing image, or empty

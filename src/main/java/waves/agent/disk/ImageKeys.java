@@ -20,6 +20,7 @@ import waves.control.proto.GuestDisk;
  * @param ofData shared by all that reach its bytes, as hard links and second device nodes do too
  */
 record ImageKeys(List<String> ofName, List<String> ofData) {
+  private static final String ENDING = "ending\0";
   private static final String FILE = "file\0";
   private static final String DEVICE = "device\0";
   private static final int FILE_TYPE = 0170000;
@@ -38,9 +39,41 @@ record ImageKeys(List<String> ofName, List<String> ofData) {
       }
     }
     new IscsiLuns().pathOf(disk).map(ImageKeys::ofLun).ifPresent(names::add);
+    endingsOf(disk, folders).forEach(ending -> names.add(ENDING + ending));
     return disk.hasPath() && disk.name().startsWith("/")
         ? ofFile(disk.name(), names)
         : new ImageKeys(names, names);
+  }
+
+  /**
+   * What the image could be called in a store that this host reaches, but was not told of: each
+   * ending of its name, before and after its links are followed.
+   */
+  private static List<String> endingsOf(Disk disk, Folders folders) {
+    List<String> names = new ArrayList<>();
+    if (disk.hasPath() && disk.name().startsWith("/")) {
+      Path named = RealPath.parse(disk.name());
+      Path real = StorageProbe.answers(named) ? RealPath.followed(disk.name()) : named;
+      for (Path path : List.of(named.normalize(), real)) {
+        String store = folders.storeOf(path.toString()).orElse(null);
+        if (store == null) {
+          names.add(path.toString());
+        } else if (store.isEmpty() && folders.byStore().get("") instanceof Path local) {
+          // A store may be mounted within the local folder, but cannot be that folder.
+          names.add(path.startsWith(local) ? local.relativize(path).toString() : "");
+        }
+      }
+    } else if (folders.storeOf(disk).isEmpty()) {
+      names.add("/" + disk.name().replaceFirst("@.*", ""));
+      new IscsiLuns().pathOf(disk).ifPresent(lun -> names.add("/" + new IscsiLuns().nameOf(lun)));
+    }
+    List<String> endings = new ArrayList<>();
+    for (String name : names) {
+      for (int at = name.indexOf('/'); at >= 0; at = name.indexOf('/', at + 1)) {
+        endings.add(name.substring(at + 1));
+      }
+    }
+    return endings;
   }
 
   /** Of an image as one of this host's stores names it. It need not exist. */
@@ -54,7 +87,9 @@ record ImageKeys(List<String> ofName, List<String> ofData) {
 
   /** Of an image as another host of its store names it, which may mount that elsewhere. */
   static ImageKeys of(String store, String name, Folders folders) {
-    List<String> names = new ArrayList<>(List.of(inStore(store, name)));
+    List<String> names =
+        new ArrayList<>(
+            List.of(folders.stores().contains(store) ? inStore(store, name) : ENDING + name));
     return folders.byStore().get(store) instanceof Path folder
         ? ofFile(folder + "/" + name, names)
         : new ImageKeys(names, names);

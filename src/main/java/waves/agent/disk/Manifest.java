@@ -374,8 +374,8 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps, Map<String, Str
 
   /** The name that a file should get below a disk folder. One from outside keeps only its last. */
   static String nameInFolder(Belonging file, Folders folders) throws IOException {
-    return folders.storeOf(file.path()).isPresent()
-        ? folders.pathIn(file.store(), file.path())
+    return folders.storeOf(file.path()).orElse(null) instanceof String store
+        ? folders.pathIn(store, file.path())
         : String.valueOf(Path.of(file.path()).getFileName());
   }
 }

@@ -26,6 +26,7 @@ import waves.agent.disk.ImageStore.Status;
 import waves.agent.disk.ImageUsage.Judge;
 import waves.agent.disk.ImageUsage.Subject;
 import waves.agent.hypervisor.DiskMoves.Known;
+import waves.agent.storage.Machine;
 import waves.agent.storage.OpenWriters;
 import waves.control.guests.ImageUses;
 import waves.control.proto.DeleteDisks;
@@ -52,6 +53,7 @@ record Shelf(Folders folders) {
    * @param mostBytes that it can take, which for a sparse image is far less than its length
    * @param writtenEpochNs when it was last written before it was set aside, or 0 if that is unknown
    * @param kept see {@link SetAside#getKept}
+   * @param boot the host's when the attempt began. Notes of earlier releases lack it
    * @param heldBecause see {@link SetAside#getHeldBecause}
    * @param waiting its guest has left, and it keeps its name until it is known to be free
    */
@@ -66,10 +68,22 @@ record Shelf(Folders folders) {
       long writtenEpochNs,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean kept,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean waiting,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable String heldBecause) {
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable String heldBecause,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable String boot) {
     private Entry writtenAt(long epochNs) {
       return new Entry(
-          vm, attempt, store, from, inode, to, mostBytes, epochNs, kept, waiting, heldBecause);
+          vm,
+          attempt,
+          store,
+          from,
+          inode,
+          to,
+          mostBytes,
+          epochNs,
+          kept,
+          waiting,
+          heldBecause,
+          boot);
     }
 
     private Entry waitingIf(boolean unknown) {
@@ -84,12 +98,13 @@ record Shelf(Folders folders) {
           writtenEpochNs,
           kept,
           unknown,
-          heldBecause);
+          heldBecause,
+          boot);
     }
 
     private Entry held(String why) {
       return new Entry(
-          vm, attempt, store, from, inode, to, mostBytes, writtenEpochNs, kept, waiting, why);
+          vm, attempt, store, from, inode, to, mostBytes, writtenEpochNs, kept, waiting, why, boot);
     }
 
     /** The definitions that its own VM has left behind name it too, and do not count. */
@@ -122,7 +137,8 @@ record Shelf(Folders folders) {
           writtenEpochNs,
           kept || doubtful,
           waiting,
-          heldBecause);
+          heldBecause,
+          boot);
     }
 
     private boolean isMeantBy(DeleteDisks order, Status aside) {
@@ -165,7 +181,8 @@ record Shelf(Folders folders) {
             now.writtenEpochNs(),
             false,
             false,
-            null));
+            null,
+            Machine.bootId()));
     if (folders.images(store, image).linkTarget(image).orElse(null) instanceof String target) {
       try {
         expect(vm, attempt, TARGETS + index, store, target, mostBytes);
@@ -309,9 +326,13 @@ record Shelf(Folders folders) {
     }
   }
 
-  /** {@code cp -p} sets the time of a write back, but not that of the change. */
+  /**
+   * {@code cp -p} sets the time of a write back, but not that of the change. A power cut can undo
+   * both, and leave the data.
+   */
   private boolean isDoubtful(Entry entry, Status now, Path note, Watch watch) throws IOException {
     return watch == Watch.BROKEN
+        || (entry.boot != null && !entry.boot.equals(Machine.bootId()))
         || entry.images(folders).times() == ImageStore.Times.NONE
         || (watch == Watch.RESTARTED && !entry.images(folders).hasExactTimes())
         || (now.writtenEpochNs() != entry.writtenEpochNs
@@ -504,6 +525,7 @@ record Shelf(Folders folders) {
         0,
         false,
         false,
+        null,
         null);
   }
 

@@ -209,18 +209,24 @@ final class Belongings {
 
   private List<Belonging> collect() throws IOException {
     Map<String, Belonging> found = new LinkedHashMap<>();
+    Set<String> settled = new HashSet<>();
     for (List<Layer> chain : chains) {
       Layer above = null;
       for (Layer named : chain) {
         Layer layer = layers.getOrDefault(named.key, named);
-        boolean mayGo =
-            above == null
-                ? named.file.readOnly()
-                : found.containsKey(above.key) && movesWith(layer, above);
-        if (!found.containsKey(layer.key)
-            && (own.contains(layer.key) || (mayGo && !written.contains(layer.key)))
+        Belonging upper = above == null ? null : found.get(above.key);
+        boolean isOwn = own.contains(layer.key);
+        boolean mayGo = above == null ? named.file.readOnly() : upper != null;
+        if ((isOwn || (mayGo && !written.contains(layer.key)))
             && storeOf(layer).orElse(null) instanceof String store) {
-          found.put(layer.key, belonging(layer, store));
+          if (isOwn || upper == null || upper.store().isEmpty() || upper.store().equals(store)) {
+            if (settled.add(layer.key)) {
+              found.put(layer.key, belonging(layer, store));
+            }
+          } else if (store.isEmpty()) {
+            // It goes where its overlay goes, unless a local overlay needs it too.
+            found.putIfAbsent(layer.key, belonging(layer, upper.store()));
+          }
         }
         above = layer;
       }

@@ -4,7 +4,10 @@ import static waves.agent.libvirt.Libvirt.on;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import org.w3c.dom.Element;
 
 /**
@@ -25,6 +28,22 @@ public record Checkpoints(Libvirt libvirt) {
       all.add(libvirt.call(Procedure.CHECKPOINT_XML, which.integer(WITHOUT_DOMAIN)).string());
     }
     return all;
+  }
+
+  /** The name of one of the domain's checkpoints that these lack, or that is not the same there. */
+  Optional<String> anyNotIn(Domain domain, List<String> others) throws IOException {
+    Set<List<String>> unknown = identities(read(domain));
+    unknown.removeAll(identities(others));
+    return unknown.stream().map(List::getFirst).findFirst();
+  }
+
+  private static Set<List<String>> identities(List<String> records) throws IOException {
+    Set<List<String>> found = new LinkedHashSet<>();
+    for (String record : records) {
+      Element checkpoint = Xml.parse(record);
+      found.add(List.of(Xml.text(checkpoint, "name"), Xml.text(checkpoint, "creationTime")));
+    }
+    return found;
   }
 
   /** It changes no disk. libvirt holds it back while the domain has a job. */

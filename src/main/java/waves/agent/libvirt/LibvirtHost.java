@@ -368,10 +368,11 @@ final class LibvirtHost extends DrivenHost
   @Override
   public byte[] describe(String vm, int sideChannels) throws IOException {
     DomainDescription description = of(vm).describe();
+    List<String> postscript = new ArrayList<>(List.of(Tokens.OFFER));
     try (Libvirt libvirt = attachment.connect()) {
       attachment.images.noteLeaving(vm, libvirt);
+      postscript.addAll(RbdIdentities.inHandshake(description, libvirt));
     }
-    List<String> postscript = new ArrayList<>(List.of(Tokens.OFFER));
     postscript.addAll(of(vm).offerMultifd(sideChannels));
     for (OptionRom rom : of(vm).optionRoms()) {
       postscript.add(rom.inHandshake());
@@ -387,6 +388,7 @@ final class LibvirtHost extends DrivenHost
     int channels = Multifd.channelsIn(told);
     DomainDescription.Answer answer =
         of(vm).prepare(attempt, read, tokens, OptionRom.from(told), channels);
+    RbdIdentities.requireSame(vm, read, told, attachment.daemon);
     List<String> postscript = new ArrayList<>(of(vm).arrivingNvram());
     postscript.addAll(tokens.inHandshake());
     postscript.addAll(Multifd.inHandshake(channels));

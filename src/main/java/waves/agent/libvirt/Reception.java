@@ -346,11 +346,17 @@ final class Reception {
           "this host has a saved image of %s, whose old memory its next start would restore: run"
                   .formatted(vm)
               + " `virsh managedsave-remove` here");
-    } else if (described.snapshots() instanceof DomainSnapshots coming
-        && DomainSnapshots.read(libvirt, present).anyNotIn(coming).orElse(null)
-            instanceof String name) {
+    } else if (DomainSnapshots.read(libvirt, present)
+            .anyNotIn(described.snapshotsOrNone())
+            .orElse(null)
+        instanceof String name) {
       throw new GuestRefusedException(
           "this host has a snapshot %s of %s that its source has not: run `virsh snapshot-delete --metadata` here"
+              .formatted(name, vm));
+    } else if (new Checkpoints(libvirt).anyNotIn(present, described.checkpoints()).orElse(null)
+        instanceof String name) {
+      throw new GuestRefusedException(
+          "this host has a checkpoint %s of %s that its source has not: run `virsh checkpoint-delete --metadata` here"
               .formatted(name, vm));
     }
   }

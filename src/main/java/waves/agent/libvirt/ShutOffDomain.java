@@ -86,11 +86,9 @@ record ShutOffDomain(
   }
 
   /** Why it cannot move to any host, if so. */
-  static Optional<String> obstacle(
-      Need.Host host, ShutOffCustody custody, DiskWriters writers, ForeignWriters programs)
+  static Optional<String> obstacle(Need.Host host, ShutOffCustody custody, ForeignWriters programs)
       throws IOException {
     Optional<String> found = custody.bar().map(Bar::advice);
-    found = found.isPresent() ? found : writers.obstacle(custody.domain().name());
     if (found.isPresent()) {
       return found;
     }

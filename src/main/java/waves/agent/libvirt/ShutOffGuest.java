@@ -115,8 +115,7 @@ final class ShutOffGuest implements DomainMover.Moving {
     }
     ShutOffDomain guest = read(custody);
     var programs = new ForeignWriters(custody.libvirt());
-    requireNone(
-        ShutOffDomain.obstacle(guest.host(), custody, DiskWriters.read(guest.host()), programs));
+    requireNone(ShutOffDomain.obstacle(guest.host(), custody, programs));
     if (guest.isNovas()) {
       attachment.offers.of(vm).requireTaken(vm, /* cold= */ true);
     }

@@ -61,12 +61,11 @@ final class ShutOffMover extends MovingHost
     List<Guest> found = new ArrayList<>();
     try (Libvirt libvirt = attachment.connect()) {
       Need.Host host = attachment.host(libvirt);
-      DiskWriters writers = DiskWriters.read(host);
       var programs = new ForeignWriters(libvirt);
       for (Domain domain : libvirt.stored()) {
         var custody = new ShutOffCustody(libvirt, attachment.statePlaces, domain);
         if (!custody.isStarted()) {
-          examine(custody, host, writers, programs).ifPresent(found::add);
+          examine(custody, host, programs).ifPresent(found::add);
         }
       }
     }
@@ -75,8 +74,7 @@ final class ShutOffMover extends MovingHost
   }
 
   /** One guest's trouble keeps only that guest from moving. */
-  private Optional<Guest> examine(
-      ShutOffCustody custody, Need.Host host, DiskWriters writers, ForeignWriters programs)
+  private Optional<Guest> examine(ShutOffCustody custody, Need.Host host, ForeignWriters programs)
       throws IOException {
     Guest guest;
     try {
@@ -87,7 +85,7 @@ final class ShutOffMover extends MovingHost
     }
     try {
       return Optional.of(
-          guest.withObstacle(ShutOffDomain.obstacle(host, custody, writers, programs).orElse("")));
+          guest.withObstacle(ShutOffDomain.obstacle(host, custody, programs).orElse("")));
     } catch (IOException e) {
       attachment.require();
       return Optional.of(guest.withObstacle("it cannot be examined: " + e.getMessage()));
@@ -113,6 +111,7 @@ final class ShutOffMover extends MovingHost
   public byte[] describe(String vm) throws IOException {
     ShutOffDescription description = of(vm).describe();
     List<String> postscript = new ArrayList<>(List.of(Tokens.OFFER));
+    postscript.addAll(RbdIdentities.inHandshake(description.guest(), attachment.daemon));
     for (OptionRom rom : of(vm).savedRoms()) {
       postscript.add(rom.inHandshake());
     }
@@ -125,6 +124,7 @@ final class ShutOffMover extends MovingHost
     var tokens = new Tokens(attachment.volumes, told);
     var read = Json.MAPPER.readValue(description, ShutOffDescription.class);
     of(vm).prepare(attempt, read, tokens, OptionRom.from(told));
+    RbdIdentities.requireSame(vm, read.guest(), told, attachment.daemon);
     return Postscript.after(Map.of(), tokens.inHandshake());
   }
 

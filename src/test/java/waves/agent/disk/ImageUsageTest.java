@@ -183,6 +183,22 @@ final class ImageUsageTest {
   }
 
   @Test
+  void aHostThatWasNotToldOfTheStoreKnowsTheImageByTheEndOfItsName() throws IOException {
+    Path local = Files.createDirectory(root.resolve("local"));
+    var untold = new ImageUsage(new Folders(Map.of("", local), "b2"), () -> there);
+    List<AskedImage> asked = List.of(AskedImage.newBuilder().setName("base").build());
+    there.put("namesake", reads(local.resolve("base")));
+    assertThat(untold.answer(STORE, asked)).containsExactly(ImageUses.FREE);
+    for (Path name :
+        List.of(
+            Files.createSymbolicLink(local.resolve("link"), image),
+            local.resolve("../mount/base"))) {
+      there.put("clone", reads(name));
+      assertThat(untold.answer(STORE, asked)).containsExactly(ImageUses.used("clone uses it"));
+    }
+  }
+
+  @Test
   void aHardLinkOutlastsTheImagesNameButSharesItsWrites() throws IOException {
     Path link = Files.createLink(root.resolve("link"), image);
     here.put("twin", new GuestImages(List.of(Disk.file(link.toString(), false))));

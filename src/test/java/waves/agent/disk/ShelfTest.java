@@ -11,8 +11,10 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import waves.agent.hypervisor.DiskMoves;
+import waves.agent.storage.Machine;
 import waves.control.guests.ImageUses;
 import waves.control.proto.DeleteDisks;
+import waves.control.proto.SetAside;
 
 final class ShelfTest {
   private static final ImageUsage.Judge ALL_FREE =
@@ -60,6 +62,17 @@ final class ShelfTest {
     assertThat(shelf.list("", (_, _) -> true))
         .extracting(aside -> Files.readString(Path.of(aside.getPath())))
         .containsExactlyInAnyOrder("first", "second");
+  }
+
+  @Test
+  void anImageIsKeptIfItsHostHasRebootedSinceItsMoveBegan(@TempDir Path folder) throws IOException {
+    var shelf = new Shelf(new Folders(Map.of("", folder), "a"));
+    shelf.expect("vm", 2, 0, "", Files.createFile(folder.resolve("image")).toString(), 1);
+    for (Path note : shelf.notes("vm", 2, List.of("")).keySet()) {
+      Files.writeString(note, Files.readString(note).replace(Machine.bootId(), "an earlier boot"));
+    }
+    assertThat(shelf.take("vm", 2, List.of(""), ALL_FREE, Shelf.Watch.RESTARTED)).isFalse();
+    assertThat(shelf.list("", (_, _) -> true)).singleElement().matches(SetAside::getKept);
   }
 
   /** A folder in the place of its trial file closes the target's folder even to root. */

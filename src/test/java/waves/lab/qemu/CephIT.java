@@ -28,6 +28,8 @@ import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.HostStorage;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorDriver;
+import waves.agent.hypervisor.ShutOffGuests;
+import waves.agent.libvirt.Libvirt;
 import waves.agent.qemu.QemuFolder;
 import waves.agent.qemu.StorageProbe;
 import waves.control.proto.DiskCopy;
@@ -122,6 +124,47 @@ final class CephIT {
         ceph.signalOsd("CONT");
       }
     }
+  }
+
+  /** An image that is made anew stands for a mirror in another cluster at the same address. */
+  @Test
+  void anotherImageOfTheSameNameAtTheSameAddressIsRefused(@TempDir Path probes) throws IOException {
+    ceph.run("rbd create --size=1M vms/db");
+    try (var hosts =
+            new LibvirtHosts(
+                root, List.of(HOST, "b"), Set.of(), probes, root.resolve("log"), _ -> {});
+        Libvirt libvirt = hosts.daemon(HOST).connect()) {
+      var _ =
+          libvirt.define(
+              """
+              <domain type='qemu'><name>db</name><memory>16384</memory>
+              <os><type arch='x86_64' machine='pc'>hvm</type></os><devices>
+              <disk type='network'><driver name='qemu' type='raw'/><target dev='vda' bus='virtio'/>
+                <source protocol='rbd' name='vms/db'><host name='%s'/><config file='%s'/></source>
+              </disk></devices></domain>
+              """
+                  .formatted(ceph.monitorAddress, ceph.config));
+      Files.write(
+          Files.createDirectories(hosts.daemon("b").home.resolve("etc/waves"))
+              .resolve("libvirt-allowed"),
+          List.of(
+              "devices/disk/source/host", "devices/disk/source/config", ceph.config.toString()));
+      hosts.daemon("b").connect().close();
+      URI other = LibvirtHosts.uri(root, "b");
+      try (Hypervisor source = attach(LibvirtHosts.uri(root, HOST));
+          Hypervisor destination = HypervisorDriver.of(other).attach(other, "b", () -> {})) {
+        byte[] description = shutOffHandshake(source).describe("db");
+        ceph.run("rbd rm vms/db");
+        ceph.run("rbd create --size=1M vms/db");
+        assertThatIOException()
+            .isThrownBy(() -> shutOffHandshake(destination).prepare("db", 1, description))
+            .withMessageContaining("is another image there");
+      }
+    }
+  }
+
+  private static Handshake shutOffHandshake(Hypervisor agent) {
+    return ShutOffGuests.moverOf(agent).orElseThrow().capability(Handshake.class).orElseThrow();
   }
 
   @Test

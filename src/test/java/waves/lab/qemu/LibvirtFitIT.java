@@ -200,6 +200,34 @@ final class LibvirtFitIT {
   }
 
   @Test
+  void aRecordThatOnlyTheDestinationHasKeepsTheGuestAway() throws IOException {
+    boot("forked", DEVICES, DEVICES);
+    String xml;
+    try (Libvirt libvirt = hosts.daemon("a").connect()) {
+      xml = libvirt.xml(libvirt.find("forked").orElseThrow(), Libvirt.XML_INACTIVE);
+    }
+    Path file = root.resolve("stale.xml");
+    virsh("b", "define", Files.writeString(file, xml).toString());
+    byte[] description = handshake(source).describe("forked");
+    for (String kind : List.of("checkpoint", "snapshot")) {
+      String record =
+          "<domain%1$s><name>stale</name><creationTime>1</creationTime>%2$s</domain%1$s>"
+              .formatted(kind, kind.equals("snapshot") ? "<state>shutoff</state>" + xml : "");
+      virsh(
+          "b",
+          kind + "-create",
+          "forked",
+          Files.writeString(file, record).toString(),
+          "--redefine");
+      assertThatThrownBy(() -> handshake(destination).prepare("forked", ++attempt, description))
+          .hasMessageContaining("has a %s stale", kind);
+      virsh("b", kind + "-delete", "forked", "stale", "--metadata");
+    }
+    virsh("b", "undefine", "forked");
+    turnBack("forked");
+  }
+
+  @Test
   void aFileThatIsNotAllowedOrNotThereIsForeseen(@TempDir Path local) throws IOException {
     Path iso = Files.write(local.resolve("seed"), new byte[512]);
     boot("seeded", DEVICES, DISK.formatted("raw", iso, "<readonly/>").replace("vda", "vdb"));

@@ -51,10 +51,11 @@ class LibvirtImagesIT {
     daemon.connect().close();
     URI uri =
         URI.create(
-            "libvirt:%s?folder=%s&store=%s:%s&only=%s/"
+            "libvirt:%s?folder=%s&disks=%s&store=%s:%s&only=%s/"
                 .formatted(
                     LibvirtDaemon.socket(home),
                     Files.createDirectory(home.resolve("agent")),
+                    Files.createDirectory(folder.resolve("disks")),
                     STORE,
                     store,
                     home));
@@ -144,6 +145,26 @@ class LibvirtImagesIT {
     assertThat(agent.capability(DiskMoves.class).orElseThrow().movableDisks(vm))
         .singleElement()
         .matches(disk -> disk.getBacking().getFormat().equals("raw"));
+  }
+
+  @Test
+  void aLocalBaseGoesWithAnOverlayThatHasASnapshot() throws IOException {
+    Path local = Files.move(base, folder.resolve("disks").resolve(vm));
+    define(fileDisk("qcow2", overlay("qcow2", local, "raw")));
+    virsh("snapshot-create-as", vm, "good");
+    assertThat(agent.capability(DiskMoves.class).orElseThrow().movableDisks(vm))
+        .singleElement()
+        .matches(disk -> disk.getStore().equals(STORE) && disk.getReadOnlyFiles() == 1);
+  }
+
+  @Test
+  void twoHardLinksAreListedAsOneImage() throws IOException {
+    DiskMoves disks = agent.capability(DiskMoves.class).orElseThrow();
+    define(fileDisk("raw", base));
+    List<Long> keys = disks.movableDisks(vm).getFirst().getImageKeysList();
+    vm += "-twin";
+    define(fileDisk("raw", Files.createLink(store.resolve(vm), base)));
+    assertThat(disks.movableDisks(vm).getFirst().getImageKeysList()).containsAnyElementsOf(keys);
   }
 
   private void assertUsed() throws IOException {

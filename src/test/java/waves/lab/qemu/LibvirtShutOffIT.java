@@ -395,24 +395,6 @@ final class LibvirtShutOffIT {
   }
 
   @Test
-  void aGuestWhoseLocalDiskAnotherDomainWritesTooStays(@TempDir Path local) throws IOException {
-    define("");
-    String twin = vm + "-twin";
-    Path disk = Files.write(local.resolve("common.img"), new byte[512]);
-    virsh("a", "attach-disk", vm, disk.toString(), "vdb", "--config");
-    String xml =
-        virsh("a", "dumpxml", vm).replaceFirst("<uuid>.*", "").replace(vm + "<", twin + "<");
-    virsh("a", "define", Files.writeString(root.resolve("twin.xml"), xml).toString());
-    assertThat(source.guests())
-        .filteredOn(guest -> guest.vm().equals(vm))
-        .singleElement()
-        .satisfies(guest -> assertThat(guest.obstacle()).contains(twin, disk.toString()));
-    assertThatIOException().isThrownBy(this::begin).withMessageContaining(twin);
-    virsh("a", "detach-disk", twin, "vdb", "--config");
-    assertThat(handshake(source).describe(vm)).isNotEmpty();
-  }
-
-  @Test
   void aSavedGuestArrivesSavedAndNeitherHostRestoresItOnTheWay() throws IOException {
     save("");
     assertThat(state(source)).isEqualTo(Guest.State.SAVED);

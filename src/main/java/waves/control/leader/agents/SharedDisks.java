@@ -132,7 +132,7 @@ final class SharedDisks {
     List<Key> keys = keysOf(host, disk);
     if (other(writers, keys, guest).orElse(null) instanceof User writer) {
       return Optional.of(
-          "%s on %s writes %s too, and a copy would split that disk in two. Take it from all but one of them with `virsh detach-disk --config`"
+          "%s on %s writes %s too, and a copy would split that disk in two. Take it from all but one of them with `virsh detach-disk --config`, and delete their snapshots that name it"
               .formatted(writer.vm, writer.host, disk.getPath()));
     }
     return AgentRevision.provesSafety(listing)

@@ -22,8 +22,8 @@ import waves.control.proto.ToAgent;
 
 /**
  * Answers the agents that ask whether any guest needs an image of a shared store. The leader puts
- * the question to every host that has the store, so each verdict rests on what those hosts have
- * read since it was asked. {@link UnaskedHosts} speaks for the rest.
+ * the question to every host, so each verdict rests on what those hosts have read since it was
+ * asked. {@link UnaskedHosts} speaks for the rest.
  *
  * <p>A store has one poll at a time, which takes all the questions that have gathered. Nothing is
  * logged: an agent repeats its question to the next leader.

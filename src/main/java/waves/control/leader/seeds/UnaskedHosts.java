@@ -27,11 +27,12 @@ import waves.site.Shell;
 
 /**
  * Sorts the hosts for one poll about a store's images, and judges those that cannot be asked: the
- * ones that are silent or off, whose agents are too old, or that were never told of the store.
+ * ones that are silent or off, or whose agents are too old. Every other host is asked, since it may
+ * reach the store though its agent was not told of it.
  *
  * <p>The log and the listings know such a host's files only by a hash of each path as that host
  * spells it, and lack what snapshots rest on. So a match proves that an image is used, but a miss
- * proves nothing while the host has any guest on the store.
+ * proves nothing while the host has any guest on the store, or on shared storage of no known store.
  */
 final class UnaskedHosts {
   /** A verdict that stands for every image but those that except its VM. */
@@ -54,7 +55,7 @@ final class UnaskedHosts {
     for (String host : hosts) {
       Session session = registry.find(host);
       Listing listing = session == null ? null : session.listing;
-      if (listing != null && hasStore(listing) && AgentRevision.provesSafety(listing)) {
+      if (listing != null && AgentRevision.provesSafety(listing)) {
         able.add(host);
       } else if (listing != null && listing.getAnswered()) {
         judgeListed(host, listing);
@@ -97,7 +98,7 @@ final class UnaskedHosts {
       listing.getGuestsList().forEach(guest -> doubts.add(new Finding(guest.getVm(), tooOld)));
       listing.getShutOffList().forEach(vm -> doubts.add(new Finding(vm, tooOld)));
     }
-    judgeLogged(host, "whose agent was not started with that store");
+    judgeLogged(host, "whose agent is too old to be asked");
   }
 
   /** {@code last} is empty unless this leader has heard the host. */
@@ -119,13 +120,14 @@ final class UnaskedHosts {
     for (VmState vm : ledger.fleet().allOn(host)) {
       if (needsItsDisks(vm)) {
         noteUsers(host, vm.name(), vm.observed().getStorage().getFilesList());
-        if (isOnStore(vm, store)
+        if ((isOnStore(vm, store)
+                || (vm.vm().store().isEmpty() && hasUnplacedFile(vm.observed().getStorage())))
             && !(vm.stranded() && new ShutOffVms(ledger).isGivenUp(vm, Set.of()))) {
           doubts.add(
               new Finding(
                   vm.name(),
                   ImageUses.unknown(
-                      "%s has disks on %s, and is on %s, %s"
+                      "%s may have disks on %s, and is on %s, %s"
                           .formatted(vm.name(), store, host, why))));
         }
       }
@@ -133,13 +135,13 @@ final class UnaskedHosts {
     for (Guest staying : ledger.agent(host).getStayingList()) {
       List<OpenFile> files = staying.getStorage().getFilesList();
       noteUsers(host, "", files);
-      if (hasFileOn(staying.getStorage(), store)
+      if ((hasFileOn(staying.getStorage(), store) || hasUnplacedFile(staying.getStorage()))
           && !new ShutOffVms(ledger).mayLoseStorage(host, staying.getVm(), Set.of())) {
         doubts.add(
             new Finding(
                 "",
                 ImageUses.unknown(
-                    "%s has disks on %s, and is shut off on %s, %s"
+                    "%s may have disks on %s, and is shut off on %s, %s"
                         .formatted(staying.getVm(), store, host, why))));
       }
     }
@@ -157,6 +159,11 @@ final class UnaskedHosts {
 
   static boolean hasFileOn(StorageUse storage, String store) {
     return storage.getFilesList().stream().anyMatch(file -> file.getStore().equals(store));
+  }
+
+  private static boolean hasUnplacedFile(StorageUse storage) {
+    return storage.getFilesList().stream()
+        .anyMatch(file -> file.getStore().isEmpty() && file.getTrace() != OpenFile.Trace.LOCAL);
   }
 
   /** Two halls may mount their own stores at one path, so a file of another store is no match. */
