@@ -1,3 +1,4 @@
+"""A guest stays stopped while its destination, or the majority of the schedulers, is down."""
 import os
 import time
 

@@ -1,5 +1,4 @@
 """Starts a small `waves lab`, and steers and watches it from outside. Run from the root of a checkout."""
-
 import bisect
 import csv
 import http.client
@@ -51,12 +50,17 @@ def fault(at_s, action, target, for_s=0, step="", amount=""):
     return {"at_s": at_s, "action": action, "target": target, "for_s": for_s, "step": step, "amount": amount}
 
 
-def write_site(folder, hosts, vms, links=None, lab=None, host_gib=64, **settings):
-    """`hosts` maps a name to its rack. Names that begin with `a` are in hall-a, the rest in hall-b."""
+def write_site(folder, hosts, vms, links=None, lab=None, host_gib=64, host_more=None, **settings):
+    """`hosts` maps a name to its rack; x-1 is in hall-x. `links` maps a name to Gbps, or to (Gbps, end, end)."""
     folder = Path(folder)
     shutil.rmtree(folder, ignore_errors=True)
     (folder / "lab").mkdir(parents=True)
+    links = {
+        name: link if isinstance(link, (tuple, list)) else (link, "hall-a", "hall-b")
+        for name, link in ({"north": 10} if links is None else links).items()
+    }
     settings = {
+        "links": [{"name": name, "between": ends, "gbps": gbps} for name, (gbps, *ends) in links.items()],
         "migration_share": 0.7,
         "rack_uplink_gbps": 100,
         "stream_gbps": 10,
@@ -64,27 +68,23 @@ def write_site(folder, hosts, vms, links=None, lab=None, host_gib=64, **settings
         "max_throttle_pct": 99,
         "max_split_s": 600,
         "vcpus_per_core": 4,
-        "evacuate": "{from: hall-a, to: hall-b, within: 1h}",
+        "evacuate": {"from": "hall-a", "to": "hall-b", "within": "1h"},
         **settings,
     }
     (folder / "site.yaml").write_text(
-        "links:\n"
-        + "".join(
-            f"  - {{name: {name}, between: [hall-a, hall-b], gbps: {gbps}}}\n"
-            for name, gbps in (links or {"north": 10}).items()
-        )
-        + "".join(f"{key}: {value}\n" for key, value in settings.items())
+        "".join(f"{key}: {json.dumps(value)}\n" for key, value in settings.items() if value not in (None, []))
     )
     table(
         folder / "hosts.csv",
         [
             {
                 "host": name,
-                "hall": "hall-a" if name[0] == "a" else "hall-b",
+                "hall": "hall-" + name[0],
                 "rack": rack,
                 "memory_gib": host_gib,
                 "cores": 32,
                 "migration_gbps": 25,
+                **(host_more or {}).get(name, {}),
             }
             for name, rack in hosts.items()
         ],

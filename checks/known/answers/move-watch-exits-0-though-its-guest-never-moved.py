@@ -1,0 +1,28 @@
+"""`move --to --watch` says "done" and exits with 0 when its guest dies at the source."""
+import time
+
+from lab import CONTROL, main, until, vm
+from steps import background, outcome, start, waves
+
+
+def play(lab):
+    start(lab, [vm("web", "a-1", 0.25)])
+    waves(lab, "budget", "north", "0.01")  # The move to the other hall then takes minutes.
+    watch = background(lab, "move", "web", "--to", "b-1", "--watch")
+    until(lambda: lab.vm("web")["state"] == "MOVING", 60, "web is moving")
+    time.sleep(3)
+    if CONTROL:
+        waves(lab, "budget", "north", "--reset")
+    else:
+        lab.say("the guest's process ends, as in a crash or a restart by its owner")
+        lab.hall("shutdown", "web")
+    code = outcome(lab, watch, 30)
+    waves(lab, "drains")
+    hosts = [event["host"] for event in lab.seen("Running", vm="web")]
+    return (
+        code == 0 and "b-1" not in hosts,
+        f"`move web --to b-1 --watch` exited with {code}, and web has run on {hosts}",
+    )
+
+
+main(play)
