@@ -84,6 +84,13 @@ public record DefinitionCensus(Ledger ledger) {
   }
 
   private List<Guest> staying(String host, Listing listing, Set<String> leftovers) {
+    return Stream.concat(
+            defined(host, listing, leftovers).stream(),
+            new IdleServers(ledger).undefined(host, listing).stream())
+        .toList();
+  }
+
+  private List<Guest> defined(String host, Listing listing, Set<String> leftovers) {
     if (listing.getShutOffCount() == 0) {
       return List.of();
     }
@@ -172,7 +179,12 @@ public record DefinitionCensus(Ledger ledger) {
             .addAllRanAsStrays(listed.getRanAsStraysList())
             .clearUnwatched()
             .clearLeft()
-            .addAllLeft(Iterables.filter(agent.getLeftList(), one -> still.contains(one.getVm())))
+            .addAllLeft(
+                Iterables.filter(
+                    agent.getLeftList(),
+                    one ->
+                        still.contains(one.getVm())
+                            || new IdleServers(ledger).has(host, one.getVm())))
             .build());
   }
 

@@ -11,6 +11,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import waves.control.proto.CloudChanges;
 import waves.control.proto.CloudVm;
 import waves.control.proto.Entry;
+import waves.control.proto.Guest;
+import waves.control.proto.GuestState;
+import waves.control.proto.Listing;
+import waves.control.proto.Reconcile;
+import waves.control.proto.StorageUse;
 
 class IdleServersTest {
   private static final String LEAVE = "leave { vms: 'lone' }";
@@ -67,5 +72,32 @@ class IdleServersTest {
     cloudHas(stopped().setName("spare"));
 
     assertThat(occupants()).containsExactly("spare");
+  }
+
+  @Test
+  void itsStorageCountsUntilTheCloudDeletesIt() {
+    cloudHas(stopped());
+    Listing.Builder listing =
+        Listing.newBuilder()
+            .setAnswered(true)
+            .setIncarnation(fixture.ledger.agent("a1").getIncarnation());
+    listing
+        .addGuestsBuilder()
+        .setVm("lone")
+        .setState(GuestState.RUNNING)
+        .addDiskServers("192.0.2.9")
+        .setStorage(StorageUse.getDefaultInstance());
+    if (ListingCheck.compare(fixture.ledger, "a1", listing.build()) instanceof Reconcile record) {
+      fixture.apply(Entry.newBuilder().setReconcile(record));
+    }
+    fixture.list("a1");
+    fixture.list("a1");
+    assertThat(fixture.ledger.agent("a1").getStayingList())
+        .flatMap(Guest::getDiskServersList)
+        .containsExactly("192.0.2.9");
+
+    fixture.apply(Entry.newBuilder().setCloud(CloudChanges.newBuilder().addDeletedVms("lone")));
+    assertThat(fixture.ledger.agent("a1").getStayingList()).isEmpty();
+    assertThat(occupants()).isEmpty();
   }
 }
