@@ -4,7 +4,7 @@
 
 **Cause.** libvirt calls such an image `raw`, but writes `luks` into the overlay's header. The destination required the two to be equal, so that a header cannot open a raw file in a format that names further files.
 
-**Fix.** A header may state any format that names no further file. Any other format is replaced by the one that the guest's definition gives.
+**Fix.** A header may state any format that names no further file. Any other format is replaced by the one that the guest's definition gives. `checks/halls` then found a shut-off guest whose LUKS base only a header named. That base is now listed as raw too, as its snapshots' definitions have it.
 
 **Cost.** None.
 

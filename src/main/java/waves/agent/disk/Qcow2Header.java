@@ -141,7 +141,7 @@ public record Qcow2Header(
    * Whether the header lets its backing image be opened in this format and in no other that could
    * name further files. libvirt calls a LUKS image raw, and writes {@code luks} into the header.
    */
-  public boolean suitsBackingOf(String format) {
+  private boolean suitsBackingOf(String format) {
     return backingFormat.equals(format) || backingFormat.matches("|raw|luks|file|host_device");
   }
 

@@ -48,6 +48,7 @@ final class BackingFiles {
     return goesOn ? chainOf(top) : List.of(top);
   }
 
+  /** A qcow2 image, and then those beneath it. */
   static List<Disk> chainOf(Disk top) throws IOException {
     return Stream.concat(Stream.of(top), beneath(top).stream().map(Image::file)).toList();
   }

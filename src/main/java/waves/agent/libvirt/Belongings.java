@@ -160,7 +160,9 @@ final class Belongings {
       }
     } else if (byHeaders && !stated.getLast().endsItsChain() && last.format.startsWith("qcow")) {
       for (BackingFiles.Image image : BackingFiles.beneath(last.file)) {
-        chain.add(new Layer(keyOf(image.file()), image.file(), image.format(), null));
+        // A definition calls a LUKS image raw, and gives its encryption apart.
+        String format = image.format().equals("luks") ? "raw" : image.format();
+        chain.add(new Layer(keyOf(image.file()), image.file(), format, null));
       }
     }
     for (int i = 0; i < chain.size(); i++) {
@@ -262,10 +264,6 @@ final class Belongings {
         }
         if (lower != null && header.hasBackingOptions()) {
           all.add(Trait.BACKING_OPTIONS);
-        }
-        if (lower != null && !header.suitsBackingOf(lower.format)) {
-          return "its header calls its backing image %s, and its definition %s. Correct the header with `qemu-img rebase -u -F`"
-              .formatted(header.backingFormat(), lower.format);
         }
       }
       return ProvedKinds.obstacle(all, Copying.BYTES_IDLE);

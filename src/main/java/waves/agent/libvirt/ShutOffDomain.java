@@ -101,9 +101,10 @@ record ShutOffDomain(
   List<String> localFiles() throws IOException {
     List<String> paths = new ArrayList<>();
     for (Element each : definitions) {
-      for (Disk top : DomainDisks.asFarAsKnown(each, host.libvirt())) {
-        if (isLocal(top)) { // No header is read on shared storage, which may hang.
-          BackingFiles.chainOf(top).stream()
+      for (Disk top : DomainDisks.of(each)) {
+        // No header is read on shared storage, which may hang.
+        if (isLocal(DomainDisks.asFarAsKnown(top, host.libvirt()))) {
+          BackingFiles.chainOf(top, each, host.libvirt()).stream()
               .filter(this::isLocal)
               .map(Disk::name)
               .forEach(paths::add);
@@ -234,7 +235,7 @@ record ShutOffDomain(
           continue;
         }
         images.add(disk);
-        List<Disk> chain = BackingFiles.chainOf(DomainDisks.asFarAsKnown(disk, host.libvirt()));
+        List<Disk> chain = BackingFiles.chainOf(disk, definition, host.libvirt());
         images.addAll(chain.subList(1, chain.size()));
       }
     }
