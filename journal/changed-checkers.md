@@ -395,6 +395,7 @@ It now counts those lines apart, and the last index must still be exact. A secon
 | check | change | as strict? |
 | --- | --- | --- |
 | `checks/shut-off-guests` | A start that gets around the bar may now fail on [the block](launch-block.md) too, whose message names the guest's own status file. Such a start is now also tried on a device and on a shared disk, and with the source's agent killed first. | Stricter: more starts must fail. A plain start must still fail with the bar's words. The new fault changes which trials a seed draws. |
+| `checks/zoo` and the others that count launches | Under libvirt 9.0 they took the empty stand-in of a saved guest for a start, since that version writes its 16 MiB as `-m 16`. Both spellings now count. | Yes: the launch must still have exactly 16 MiB, and no disk, kernel or incoming state. |
 
 ## An old RBD image that a check reads
 

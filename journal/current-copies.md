@@ -31,7 +31,11 @@ That leaves the time from the comparison to the stop, which is long if the guest
   The wait of two minutes after each write is gone. The old image is always marked as kept, since nothing watches it after the switchover.
 - For a device the count still covers this host's ordinary writes. Behind the bar the device is compared again for 0.5 s, from its start, where partition tables and superblocks are.
 
-**Cost.** Such a disk is read once more at both ends, in its attempt.
+A first version reported the comparison as data that was left to send, and sent all that differed. Small test devices moved. One of 4 GiB, with 200 MiB changed, had its attempt given up as "did not converge":
+no attempt may send more than eleven times its memory, and a shut-off VM counts for next to none. A fast link could also have made it look fit to stop while the comparison still had longer to go than a switchover may last.
+So the source now reports `comparing` and nothing left, and the leader defers the stop as it does for a closed window. A shut-off VM has no such limit on its bytes, and its attempt leaves more than 32 MiB of differences to the seed.
+
+**Cost.** Such a disk is read once more at both ends, in its attempt. The running members of its group are kept ready meanwhile.
 
 **What is left.** A change from beneath, or by another host, is missed if it comes during the attempt, to a part of a device that has been compared and that the last half second does not reach. The old device is always kept.
 A write that takes no lock, and comes after the last look, stays on the old disk too.

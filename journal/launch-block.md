@@ -29,7 +29,20 @@ The cost is a reliance on a name that libvirt does not document. `LibvirtShutOff
 - A guest that runs must never have a block. By libvirt's source, a daemon that restarts kills a guest whose status it cannot write. So the agent looks before and after it makes the folder.
 - If the log has forgotten the attempt, the agent removes the block as it joins, and leaves the bar for the operator.
 
+## A running guest
+
+An owner could destroy the stopped source of a live migration and boot it again, while the log gave the guest to its destination.
+
+| option | result |
+| --- | --- |
+| A block. | Not built. The stopped QEMU may be the guest's only copy, and a daemon that restarted would kill it. |
+| A bar from before the copy. | Not built. libvirt's job keeps it from being added during the copy, so it would stand for minutes, fail every ordinary restart meanwhile, and show in every saved definition. |
+| A bar in the pause, before `READY`. | Not built. It would add a synced write of the definition to every guest's downtime. |
+| **A bar 0.1 s after the confirmation, and in any case before the agent destroys the source's copy** | Chosen. A usual switchover is over by then. `virsh destroy` alone took 0.23 s here. |
+
 ## What is left
 
+- A running guest's source has no bar if its agent dies within 0.1 s of the confirmation, and a new definition removes that bar. Nothing keeps anybody from resuming the stopped QEMU itself.
+- Nothing refuses a write to an RBD image in the switchover. `rbd lock add` or a rename would, and were not built: either would leave a guest without a disk that it can write if its attempt were forgotten. The old image is kept.
 - A reboot empties `/run`. The bar then stands alone until the agent has joined.
 - An owner who discards a saved guest's image and gives it a new definition meets only the locks on its files.

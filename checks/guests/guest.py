@@ -305,8 +305,8 @@ class Guest:
         logs = (Path(f"{host.home}/log/libvirt/qemu/{self.name}.log") for host in self.zoo.hosts.values())
         launches = [launch for log in logs if log.exists()
                     for launch in log.read_bytes().split(b": starting up libvirt")[1:]]
-        empty = sum(b"-m size=16384k" in launch and not re.search(rb"(?m)^-(blockdev|drive|kernel|incoming)", launch)
-                    for launch in launches)
+        empty = sum(bool(re.search(rb"(?m)^-m (size=16384k|16) ", launch))  # The second is libvirt 9.0's spelling.
+                    and not re.search(rb"(?m)^-(blockdev|drive|kernel|incoming)", launch) for launch in launches)
         fenced = sum(bool(re.search(rb"(?m)^\S*qemu\S*: -waves: .*: invalid option$", launch)) for launch in launches)
         return len(launches) - (empty + fenced * self.may_meet_fence if self.saved_as else 0)
 

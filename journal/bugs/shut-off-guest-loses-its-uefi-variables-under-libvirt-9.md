@@ -12,4 +12,5 @@ It refuses the guest unless that still leads to each file that comes with it, in
 
 **Cost.** One more call to libvirt in each arrival.
 
-**Test.** `OlderLibvirtTest`. CI has only libvirt 11, so the move itself was run by hand on 9.0. The refusal was not seen on a real pair of different versions.
+**Test.** `OlderLibvirtTest`. CI has only libvirt 11, so the moves were run by a script: from 9.0 to 9.0, from 9.0 to 11.3 and from 11.3 to 9.0. The variables arrived in each.
+In the last, a guest whose TPM had a `<source>`, which 9.0 drops, was refused.

@@ -440,7 +440,22 @@ final class GuestEffects {
     carryOut(
         attempt,
         "dropped",
-        () -> machinery.hypervisorOf(attempt).destroy(attempt.getVm(), attempt.getId()));
+        () -> {
+          keepFromBooting(attempt);
+          machinery.hypervisorOf(attempt).destroy(attempt.getVm(), attempt.getId());
+        });
+  }
+
+  /** A source's definition outlasts its copy until the attempt is settled. */
+  private void keepFromBooting(Attempt attempt) {
+    try {
+      if (machinery.hypervisorOf(attempt).capability(ChangeCheck.class).orElse(null)
+          instanceof ChangeCheck check) {
+        check.keepFromBooting(attempt.getVm(), attempt.getId());
+      }
+    } catch (IOException e) {
+      LOG.warn("its owner could boot it {} cause=\"{}\"", AttemptStream.id(attempt), e.toString());
+    }
   }
 
   /** {@code mayHaveRun} is said of a guest that has turned back from here. */

@@ -75,6 +75,13 @@ final class Lanes {
         .setDiskDirtyBytesPerS(disks.dirtyBytesPerS());
   }
 
+  /** As {@link #withDisks}, for the attempt of a guest that is shut off. */
+  static Progress.Builder withIdleDisks(Progress.Builder state, Backlog disks) {
+    return withDisks(
+            state, new Backlog(disks.stage(), expectedBytes(disks), 0, disks.sentBytes()))
+        .setComparing(disks.stage() == Stage.UNSTARTED || disks.stage() == Stage.CHECKING);
+  }
+
   /** A check by hashes sends little of what it has left. */
   static long expectedBytes(Backlog disks) {
     return disks.stage() == Stage.CHECKING ? 0 : disks.remainingBytes();

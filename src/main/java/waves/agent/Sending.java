@@ -37,12 +37,19 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
   /** A stream closes while its guest is stopped, and its figures can wait. */
   private static final long LOG_AFTER_MS = 300;
 
+  /**
+   * A switchover is usually decided this soon after its confirmation, so that barring its source
+   * takes nothing from the pause. libvirt needs longer to destroy a guest and boot it again.
+   */
+  private static final long BAR_AFTER_MS = 100;
+
   private final OutgoingStream stream;
   private final int scale;
   private final String destination;
   private final long booking;
   private final Optional<BookedMoves> bookings;
   private final int sideChannels;
+  private final boolean isShutOff;
   private final @Nullable DiskSending disks;
   private final Optional<Referring> references;
   private final Optional<DiskMoves> storage;
@@ -59,6 +66,7 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
     booking = attempt.getBooking();
     bookings = host.hypervisor().capability(BookedMoves.class);
     sideChannels = attempt.getSideChannels();
+    isShutOff = attempt.getShutOff();
     scale = settings.scale();
     stream = new OutgoingStream(settings, id, destination, this);
     // Until the first poll, which a quarter of a small guest could be sent before.
@@ -289,10 +297,21 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
       inOrder(() -> {
         check.requireUnchanged(id.vm(), id.attempt());
         passOnConfirmation();
+        CompletableFuture.delayedExecutor(BAR_AFTER_MS, MILLISECONDS, Thread::startVirtualThread)
+            .execute(() -> keepFromBooting(check));
       });
     } else {
       passOnConfirmation();
     }
+  }
+
+  /** The source may be {@code READY} by now, so a failure must not end the attempt. */
+  private void keepFromBooting(ChangeCheck check) {
+    host.commands()
+        .inOrder(
+            id.vm(),
+            () -> check.keepFromBooting(id.vm(), id.attempt()),
+            failure -> LOG.warn("its owner could boot it {} cause=\"{}\"", id, failure.toString()));
   }
 
   private void passOnConfirmation() {
@@ -336,7 +355,11 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
   private void progressed(Progress.Builder memory) {
     references.ifPresent(each -> each.addFigures(memory));
     Progress.Builder progress =
-        disks == null ? memory : Lanes.withDisks(memory, disks.outflow.backlog());
+        disks == null
+            ? memory
+            : isShutOff
+                ? Lanes.withIdleDisks(memory, disks.outflow.backlog())
+                : Lanes.withDisks(memory, disks.outflow.backlog());
     host.loop()
         .post((core, nowS) -> {
           core.progressed(id.attempt(), Lanes.withFigures(progress, stream.status()), nowS);

@@ -29,6 +29,7 @@ import waves.agent.disk.Nbd.Extent;
 import waves.agent.hypervisor.DiskMoves.Backlog;
 import waves.agent.hypervisor.DiskMoves.Outflow;
 import waves.agent.qemu.ImageDescriptions;
+import waves.agent.hypervisor.OwnerActedException;
 import waves.agent.qemu.Polling;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.reference.SeedIndexer;
@@ -75,6 +76,7 @@ final class DiskSender implements Outflow {
   private static final Duration LAST_COMPARISON = Duration.ofMillis(500);
 
   private static final long LAST_BATCH_BYTES = 16 << 20;
+  private static final long MOST_REPAIRED_BYTES = 32 << 20;
 
   private static final ByteBuffer ZEROS = ByteBuffer.allocate(Nbd.PIECE_BYTES);
 
@@ -482,6 +484,19 @@ final class DiskSender implements Outflow {
       }
     }
 
+    /**
+     * An attempt is planned for little data, so it leaves larger differences to the seed. That goes
+     * on from the last checkpoint of this pass.
+     */
+    private void requireFewDifferences() throws OwnerActedException {
+      if (!unproved.isEmpty()
+          && flushed.id() != 0
+          && !flushed.isSeeded()
+          && backlog().sentBytes() > MOST_REPAIRED_BYTES) {
+        throw new OwnerActedException("its disk has changed since its seed, which is renewed first");
+      }
+    }
+
     private void compareIfUnproved(Manifest.Part part, long base, long end) throws IOException {
       GuestDisk disk = part.disk();
       if (round == Checkpoint.ALL && unproved.has(part)) {
@@ -551,6 +566,7 @@ final class DiskSender implements Outflow {
         meter.passed(dataBytes);
         advance(base, at, dataBytes);
         checkpoint();
+        requireFewDifferences();
       }
       skip(position, base + stretch.end());
       advance(base, base + stretch.end(), 0);

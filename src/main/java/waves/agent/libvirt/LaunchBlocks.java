@@ -59,6 +59,15 @@ record LaunchBlocks(Notes notes, StatePlaces places) {
         .equals(Optional.of(new Note(domain.name(), domain.uuid(), attempt, true)));
   }
 
+  /** The domain that an attempt has blocked under this name, if its owner has renamed it since. */
+  Optional<Domain> renamed(Libvirt libvirt, String vm, long attempt) throws IOException {
+    return read(file(vm)).orElse(null) instanceof Note note
+            && note.attempt == attempt
+            && libvirt.find(vm).isEmpty()
+        ? libvirt.stored().stream().filter(domain -> domain.uuid().equals(note.uuid)).findFirst()
+        : Optional.empty();
+  }
+
   /** It leaves a later attempt's block. */
   void lift(Libvirt libvirt, String vm, long attempt) throws IOException {
     if (read(file(vm)).filter(note -> note.attempt == attempt).isPresent()) {

@@ -15,14 +15,17 @@ import java.util.TreeSet;
 record SwitchoverBar(Libvirt libvirt) {
   private static final String WORDS = "this guest is switching over to another host";
 
+  /** A copy of the definition that somebody made meanwhile has the bar too, and no agent lifts it. */
+  private static final String ADVICE =
+      ". If `waves why` says that this has ended, run `virsh detach-disk VM sdzzz --config`";
+
   /** A transient guest has no definition to boot from, and Nova starts no server that migrates. */
   void raise(Domain domain) throws IOException {
     if (libvirt.isStored(domain)
         && storedXml(domain) instanceof String xml
         && !xml.contains(WORDS)
         && !Offer.isNeededFor(Xml.parse(xml))) {
-      Bar.attach(
-          libvirt, domain, WORDS + ", and can be started once that has ended. See `waves why`");
+      Bar.attach(libvirt, domain, WORDS + ADVICE);
     }
   }
 

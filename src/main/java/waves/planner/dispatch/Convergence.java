@@ -302,9 +302,11 @@ final class Convergence {
     return null;
   }
 
+  /** A shut-off VM has next to no memory, and sends nothing twice. */
   private boolean isOverdrawn() {
     double memory = memoryBytes();
     return group.members().stream()
+        .filter(each -> !each.vm().isShutOff())
         .anyMatch(each -> each.sent().bytes() > MOST_COPIES * each.vm().memoryBytes() + memory);
   }
 

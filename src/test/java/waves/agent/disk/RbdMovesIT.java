@@ -295,6 +295,26 @@ final class RbdMovesIT {
     assertWhole();
   }
 
+  @Test
+  void anImageWithNoObjectMapAndNoTimesArrivesWithEveryWriteOrNotAtAll() throws IOException {
+    shutOffOnImage();
+    String image = from.settings().pool() + "/web";
+    ceph.run("rbd feature disable %s object-map fast-diff".formatted(image));
+    ceph.run("rbd config image set %s rbd_mtime_update_interval 0".formatted(image));
+    pair.seed();
+    assertThatIOException()
+        .isThrownBy(() -> pair.stream(1, () -> zeroWhileShutOff(9 * MIB)))
+        .withMessageContaining("was written during its copy");
+    pair.destination.settleDisks(pair.attempt(1), Ending.TURNED_BACK, false);
+    pair.seed();
+
+    zeroWhileShutOff(10 * MIB);
+    pair.copy(2);
+    pair.source.settleDisks(pair.attempt(2), Ending.LEFT, false);
+    assertWhole();
+    assertThat(setAside(pair.source, "from")).singleElement().matches(SetAside::getKept);
+  }
+
   private void shutOffOnImage() throws IOException {
     shutOffOn(expected);
   }

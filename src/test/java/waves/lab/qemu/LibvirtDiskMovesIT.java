@@ -269,6 +269,21 @@ class LibvirtDiskMovesIT extends DiskMovesContract {
   }
 
   @Test
+  void anOwnerCannotBootAGuestWhoseSwitchoverIsHeldUp() throws IOException {
+    var attempt = ready();
+    until(() -> storedXml("a"), xml -> xml.contains("switching over"));
+    kill("a");
+    try (Libvirt libvirt = connect("a")) {
+      assertThatIOException()
+          .isThrownBy(() -> libvirt.start(libvirt.find(vm).orElseThrow()))
+          .withMessageContaining("switching over");
+    }
+    land(attempt);
+    assertWhole("b");
+    assertThat(storedXml("b")).doesNotContain("switching over");
+  }
+
+  @Test
   void anyOtherLateEditFollowsTheDisks() throws IOException {
     var attempt = ready();
     edit("</name>", "</name><title>late</title>");

@@ -293,7 +293,9 @@ public final class Switchovers {
       return LeaderAttempt.NEVER;
     } else if (toBar.isEmpty()) {
       return running.isEmpty() ? LeaderAttempt.NEVER : stop(running, nowS);
-    } else if (!isWindowOpen(unit, nowS) || !canaries.allow(unit)) {
+    } else if (toBar.stream().anyMatch(flight -> flight.reports.progress().getComparing())
+        || !isWindowOpen(unit, nowS)
+        || !canaries.allow(unit)) {
       defer(toBar, false, nowS);
       defer(running, false, nowS);
       return nowS + WINDOW_POLL_S;
