@@ -77,8 +77,7 @@ final class Lanes {
 
   /** As {@link #withDisks}, for the attempt of a guest that is shut off. */
   static Progress.Builder withIdleDisks(Progress.Builder state, Backlog disks) {
-    return withDisks(
-            state, new Backlog(disks.stage(), expectedBytes(disks), 0, disks.sentBytes()))
+    return withDisks(state, new Backlog(disks.stage(), expectedBytes(disks), 0, disks.sentBytes()))
         .setComparing(disks.stage() == Stage.UNSTARTED || disks.stage() == Stage.CHECKING);
   }
 

@@ -38,13 +38,16 @@ class LongComparisonTest {
               }
               return passOn.get();
             });
-    drill.set(
+    var hall =
         new Drill(
             Drill.hall(
                 members,
-                vm -> Drill.inGroup(vm).withPower(vm.name().equals("vm0") ? Power.SHUT_OFF : vm.power())),
-            parts));
-    var _ = drill.get().evacuate().pass(COMPARED_AT_S + 30);
+                vm ->
+                    Drill.inGroup(vm)
+                        .withPower(vm.name().equals("vm0") ? Power.SHUT_OFF : vm.power())),
+            parts);
+    drill.set(hall);
+    var _ = hall.evacuate().pass(COMPARED_AT_S + 30);
     assertThat(stopsAtS).hasSize(members).allMatch(atS -> atS >= COMPARED_AT_S);
     assertThat(senders).doesNotHaveDuplicates();
   }
@@ -53,7 +56,8 @@ class LongComparisonTest {
     ToScheduler.Builder changed = sent.toBuilder();
     changed.getReportBuilder().getAttemptsBuilderList().stream()
         .filter(attempt -> attempt.hasProgress())
-        .forEach(attempt -> attempt.getProgressBuilder().setComparing(true).setSentBytes(REPAIRED_BYTES));
+        .forEach(attempt ->
+            attempt.getProgressBuilder().setComparing(true).setSentBytes(REPAIRED_BYTES));
     return changed.build();
   }
 }

@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 import waves.agent.disk.Nbd.Extent;
 import waves.agent.hypervisor.DiskMoves.Backlog;
 import waves.agent.hypervisor.DiskMoves.Outflow;
-import waves.agent.qemu.ImageDescriptions;
 import waves.agent.hypervisor.OwnerActedException;
+import waves.agent.qemu.ImageDescriptions;
 import waves.agent.qemu.Polling;
 import waves.agent.qemu.QemuCommands;
 import waves.agent.reference.SeedIndexer;
@@ -76,7 +76,7 @@ final class DiskSender implements Outflow {
   private static final Duration LAST_COMPARISON = Duration.ofMillis(500);
 
   private static final long LAST_BATCH_BYTES = 16 << 20;
-  private static final long MOST_REPAIRED_BYTES = 32 << 20;
+  private static final long MOST_REPAIRED_BYTES = 16 << 20;
 
   private static final ByteBuffer ZEROS = ByteBuffer.allocate(Nbd.PIECE_BYTES);
 
@@ -488,12 +488,14 @@ final class DiskSender implements Outflow {
      * An attempt is planned for little data, so it leaves larger differences to the seed. That goes
      * on from the last checkpoint of this pass.
      */
-    private void requireFewDifferences() throws OwnerActedException {
+    private void requireFewDifferences(List<Extent> next) throws OwnerActedException {
       if (!unproved.isEmpty()
           && flushed.id() != 0
           && !flushed.isSeeded()
-          && backlog().sentBytes() > MOST_REPAIRED_BYTES) {
-        throw new OwnerActedException("its disk has changed since its seed, which is renewed first");
+          && backlog().sentBytes() + next.stream().mapToLong(Extent::length).sum()
+              > MOST_REPAIRED_BYTES) {
+        throw new OwnerActedException(
+            "its disk has changed since its seed, which is renewed first");
       }
     }
 
@@ -555,8 +557,11 @@ final class DiskSender implements Outflow {
           skip(at, base + extent.offset());
           at = base + extent.end();
         }
+        List<Extent> lacking =
+            checks ? differences.within(step, parts -> differing(disk, base, parts)) : step;
+        requireFewDifferences(lacking);
         disk.read(
-            checks ? differences.within(step, parts -> differing(disk, base, parts)) : step,
+            lacking,
             (offset, piece) -> {
               index.add(offset, piece);
               put(base + offset, piece);
@@ -566,7 +571,6 @@ final class DiskSender implements Outflow {
         meter.passed(dataBytes);
         advance(base, at, dataBytes);
         checkpoint();
-        requireFewDifferences();
       }
       skip(position, base + stretch.end());
       advance(base, base + stretch.end(), 0);

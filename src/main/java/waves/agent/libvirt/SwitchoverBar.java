@@ -15,7 +15,9 @@ import java.util.TreeSet;
 record SwitchoverBar(Libvirt libvirt) {
   private static final String WORDS = "this guest is switching over to another host";
 
-  /** A copy of the definition that somebody made meanwhile has the bar too, and no agent lifts it. */
+  /**
+   * A copy of the definition that somebody made meanwhile has the bar too, and no agent lifts it.
+   */
   private static final String ADVICE =
       ". If `waves why` says that this has ended, run `virsh detach-disk VM sdzzz --config`";
 

@@ -551,6 +551,10 @@ record VmRows(
                       ? "the path to %s has gone quiet".formatted(copy.destination())
                       : cause,
                   whetherItRuns(flight)));
+    } else if (flight.deferred() && vm.shutOff()) {
+      return new Reason(
+          "Copied. It switches over once its disks have been checked against their copies, and its"
+              + " group and window allow that.");
     } else if (flight.deferred()) {
       return new Reason(
           "Copied. It runs on until other switchovers end, and the schedulers commit quickly enough"
