@@ -33,7 +33,8 @@ That leaves the time from the comparison to the stop, which is long if the guest
 
 A first version reported the comparison as data that was left to send, and sent all that differed. Small test devices moved. One of 4 GiB, with 200 MiB changed, had its attempt given up as "did not converge":
 no attempt may send more than eleven times its memory, and a shut-off VM counts for next to none. A fast link could also have made it look fit to stop while the comparison still had longer to go than a switchover may last.
-So the source now reports `comparing` and nothing left, and the leader defers the stop as it does for a closed window. A shut-off VM has no such limit on its bytes, and its attempt leaves more than 16 MiB of differences to the seed.
+So the source now reports `comparing` and nothing left, and the leader defers the stop as it does for a closed window. A shut-off VM has no such limit on its bytes, and its attempt leaves more than 2 MiB of differences to the seed.
+With a limit of 32 MiB, the deferred attempt took over two minutes to send its repairs on a link of 1 Gbps.
 
 **Cost.** Such a disk is read once more at both ends, in its attempt. The running members of its group are kept ready meanwhile.
 

@@ -76,7 +76,7 @@ final class DiskSender implements Outflow {
   private static final Duration LAST_COMPARISON = Duration.ofMillis(500);
 
   private static final long LAST_BATCH_BYTES = 16 << 20;
-  private static final long MOST_REPAIRED_BYTES = 16 << 20;
+  private static final long MOST_REPAIRED_BYTES = 2 << 20;
 
   private static final ByteBuffer ZEROS = ByteBuffer.allocate(Nbd.PIECE_BYTES);
 
@@ -485,15 +485,16 @@ final class DiskSender implements Outflow {
     }
 
     /**
-     * An attempt is planned for little data, so it leaves larger differences to the seed. That goes
-     * on from the last checkpoint of this pass.
+     * An attempt that compares has only a small rate, so it leaves larger differences to the seed.
+     * That goes on from a checkpoint which is made here.
      */
-    private void requireFewDifferences(List<Extent> next) throws OwnerActedException {
+    private void requireFewDifferences(List<Extent> next) throws IOException {
       if (!unproved.isEmpty()
-          && flushed.id() != 0
-          && !flushed.isSeeded()
           && backlog().sentBytes() + next.stream().mapToLong(Extent::length).sum()
               > MOST_REPAIRED_BYTES) {
+        await(this::isAnswered);
+        announce(here());
+        await(this::isAnswered);
         throw new OwnerActedException(
             "its disk has changed since its seed, which is renewed first");
       }
@@ -642,9 +643,7 @@ final class DiskSender implements Outflow {
       if (hurried || !isAnswered()) {
         return;
       }
-      var here =
-          new Checkpoint(
-              transfer, Checkpoint.newId(), round, position, meter.passBytes(), fingerprint);
+      Checkpoint here = here();
       if (!flushed.equals(announced)) {
         flushed = announced;
         bitmaps.keepOnly(List.of(flushed, here));
@@ -658,12 +657,21 @@ final class DiskSender implements Outflow {
         if (!isOver) {
           var _ = look(false);
         }
-        bitmaps.add(here);
-        announced = here;
-        sinceCheckpoint.reset().start();
-        meter.announced();
-        stream.put(DiskRecord.CHECKPOINT, UTF_8.encode(here.name()));
+        announce(here);
       }
+    }
+
+    private Checkpoint here() {
+      return new Checkpoint(
+          transfer, Checkpoint.newId(), round, position, meter.passBytes(), fingerprint);
+    }
+
+    private void announce(Checkpoint point) throws IOException {
+      bitmaps.add(point);
+      announced = point;
+      sinceCheckpoint.reset().start();
+      meter.announced();
+      stream.put(DiskRecord.CHECKPOINT, UTF_8.encode(point.name()));
     }
 
     private boolean isAnswered() {

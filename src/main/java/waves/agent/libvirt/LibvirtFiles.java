@@ -85,7 +85,10 @@ record LibvirtFiles(Libvirt libvirt) {
     callOnPoolAt(folder, Procedure.POOL_BUILD, Procedure.POOL_DELETE);
   }
 
-  /** The pool is never started. Its UUID lets a later call take over one that a crash has left. */
+  /**
+   * The pool's UUID lets a later call take over one that a crash has left. A daemon that restarts
+   * takes such a pool for started, and it must be stopped before anything else is done with it.
+   */
   private void callOnPoolAt(Path folder, Procedure... calls) throws IOException {
     String path = text(folder);
     UUID uuid = UUID.nameUUIDFromBytes(path.getBytes(UTF_8));
@@ -99,6 +102,7 @@ record LibvirtFiles(Libvirt libvirt) {
     } catch (Refused e) {
       throw new CannotWrite(text(folderOf(folder)), e);
     }
+    var _ = libvirt.unless(Refused.OPERATION_INVALID, Procedure.POOL_DESTROY, on(pool));
     try (Closeable _ = () -> libvirt.call(Procedure.POOL_UNDEFINE, on(pool))) {
       for (Procedure call : calls) {
         libvirt.call(call, on(pool).integer(0));

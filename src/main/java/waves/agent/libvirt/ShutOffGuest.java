@@ -477,6 +477,11 @@ final class ShutOffGuest implements DomainMover.Moving {
           custody.drop(attempt, attachment.keptDefinitions::keep);
         }
       }
+      if (ending == Ending.STAYED
+          && attachment.launchBlocks.renamed(libvirt, vm, attempt).orElse(null)
+              instanceof Domain renamed) {
+        new ShutOffCustody(libvirt, attachment.statePlaces, renamed).keep(attempt);
+      }
       attachment.launchBlocks.lift(libvirt, vm, attempt);
       attachment.statePlaces.syncDefinitions();
       attachment.nvramFiles.settleDeparture(vm, attempt, ending == Ending.LEFT, libvirt);

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
+import waves.agent.hypervisor.Ending;
 import waves.agent.storage.DeviceSettings;
 import waves.agent.storage.Disk;
 
@@ -75,6 +76,19 @@ final class ShutOffDisksIT {
     pair.copy(1);
     assertThat(pair.sentBytes).isEqualTo(PAGE_BYTES);
     assertThat(pair.destination.arriving(1).getFirst().to()).hasSameBinaryContentAs(beneath);
+  }
+
+  @Test
+  void aLargeChangeEndsTheAttemptAndIsLeftToTheSeed() throws IOException {
+    var content = new byte[DISK_BYTES];
+    new Random(2).nextBytes(content);
+    Files.write(beneath, content, WRITE);
+    assertThatIOException().isThrownBy(() -> pair.copy(1)).withMessageContaining("renewed first");
+    pair.destination.settleDisks(pair.attempt(1), Ending.TURNED_BACK, false);
+    pair.seed();
+    assertThat(pair.sentBytes).isEqualTo(DISK_BYTES);
+    pair.copy(2);
+    assertThat(pair.destination.arriving(2).getFirst().to()).hasBinaryContent(content);
   }
 
   @Test

@@ -1,8 +1,10 @@
 package waves.lab.qemu;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.TestInstance.Lifecycle.PER_CLASS;
 import static waves.agent.hypervisor.Capable.handshake;
@@ -24,6 +26,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -36,6 +39,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
+import waves.KnownBug;
 import waves.agent.ceph.PoolSettings;
 import waves.agent.ceph.RbdPool;
 import waves.agent.hypervisor.ChangeCheck;
@@ -280,6 +284,52 @@ final class LibvirtShutOffIT {
     assertBlocked("create", own.toString());
     abort();
     assertStarts("a");
+  }
+
+  /** A daemon that restarts while the block's pool is defined starts that pool. */
+  @Test
+  void aBlockIsLiftedThoughItsPoolWasLeftStarted() throws IOException {
+    define("");
+    begin();
+    stop();
+    Path folder = hosts.daemon("a").home.resolve("run/libvirt/qemu/run", vm + ".xml.new");
+    UUID uuid = UUID.nameUUIDFromBytes(folder.toString().getBytes(UTF_8));
+    String pool =
+        "<pool type='dir'><name>waves-%1$s</name><uuid>%1$s</uuid><target><path>%2$s</path></target></pool>"
+            .formatted(uuid, folder);
+    virsh("a", "pool-define", Files.writeString(root.resolve("pool.xml"), pool).toString());
+    virsh("a", "pool-start", uuid.toString());
+    abort();
+    assertStarts("a");
+    assertThat(virsh("a", "pool-list", "--all", "--name")).isBlank();
+  }
+
+  @Test
+  void aGuestThatIsRenamedBehindItsBarCanBeStartedAfterTheAbort() throws IOException {
+    define("");
+    begin();
+    stop();
+    virsh("a", "domrename", vm, vm + "-renamed");
+    assertThatThrownBy(this::requireUnchanged).isInstanceOf(OwnerActedException.class);
+    source.settle(vm, attempt, Ending.STAYED);
+    destination.settle(vm, attempt, Ending.TURNED_BACK);
+    vm += "-renamed";
+    assertStarts("a");
+  }
+
+  @Test
+  @KnownBug(value = "shut-off-guest-is-changed-in-its-switchover", failsWith = "a fresh boot")
+  void aSavedGuestCannotBeBootedFromAnotherDefinitionInItsSwitchover() throws IOException {
+    save("");
+    Path own = Files.writeString(root.resolve("own.xml"), virsh("a", "dumpxml", vm));
+    begin();
+    stop();
+    Throwable refusal = catchThrowable(() -> virsh("a", "create", own.toString()));
+    if (refusal == null) {
+      virsh("a", "destroy", vm);
+    }
+    abort();
+    assertThat(refusal).as("the refusal of a fresh boot").isNotNull();
   }
 
   /** checks/shut-off-guests makes an edit while a living agent has such a folder in place. */
