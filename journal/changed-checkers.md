@@ -403,3 +403,10 @@ It now counts those lines apart, and the last index must still be exact. A secon
 | --- | --- | --- |
 | `checks/ceph` and `checks/disks --storage ceph` | To read an old image, they restore it from the trash and put it back. They now put it back with the expiry that it had. They relied on `waves` deleting an image that somebody else had put in the trash, which was [a bug](bugs/delete-all-deletes-a-kept-image-that-was-once-restored.md). | Yes. The same bytes are compared, and the same images must be deleted. |
 | `checks/ceph` | Its wait for a safe rack names its steps. | Yes. They share the same 180 s, and the rack is still asked every 2 s from the start, so a "safe" that comes too early still fails. |
+
+## The test of two shut-off domains with one local disk
+
+`LibvirtShutOffIT.aGuestWhoseLocalDiskAnotherDomainWritesTooStays` asked the driver for the obstacle. The leader now finds [two writers](who-needs-an-image.md#two-writers), on any host, so the driver has none to give.
+`SharedDisksTest` and `LibvirtImagesIT.twoHardLinksAreListedAsOneImage` check that the pair is named, and `BelongingsIT.anImageThatAnotherGuestWritesByAHardLinkIsNotCopied` that the source refuses the copy.
+
+For the same reason, the other guest in `DiskIdentityIT.anImageThatAnotherGuestNamesKeepsItsName` now only reads the image. One that writes it keeps the move from beginning.

@@ -61,7 +61,7 @@ Each came from a model-run reading of the code that moves belongings, and suspec
 
 | lead | result |
 | --- | --- |
-| An old snapshot names a disk that another running guest has now. | The survey names both guests as writers of that disk, and neither moves. |
+| An old snapshot names a disk that another running guest has now. | The survey named both guests. Now it [names only the one with the snapshot](bugs/snapshot-counts-as-a-second-writer.md). |
 | The destination keeps a snapshot or a checkpoint that the source lacks. | It showed, and is [fixed](bugs/stale-records-join-an-arriving-guest.md). |
 | A snapshot names a file that has gone at the source, and is another guest's at the destination. | The survey names the guest, and it stays. |
 | A shut-off clone names its disk by a pool that is not active. | Its base stays in place. |

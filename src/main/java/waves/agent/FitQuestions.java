@@ -100,6 +100,9 @@ final class FitQuestions {
       if (need.ifCopiedFrom() instanceof String store) {
         told.setIfCopiedFrom(store);
       }
+      if (need.unlessCopiedFrom() instanceof String store) {
+        told.setUnlessCopiedFrom(store);
+      }
     });
   }
 

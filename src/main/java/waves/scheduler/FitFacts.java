@@ -13,9 +13,11 @@ import waves.control.ledger.Ledger;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Guest;
+import waves.control.proto.GuestDisk;
 import waves.control.proto.Listing;
 import waves.planner.cost.Exclusives;
 import waves.site.Dedicated;
+import waves.site.Store;
 
 /**
  * What a {@link FitCheck} needs of the leader's state. It is copied on the loop, so that the
@@ -23,7 +25,7 @@ import waves.site.Dedicated;
  *
  * @param hosts by VM, the host that the ledger has it on
  * @param unsettled by VM, the hosts of its attempts and its booking, which may have a copy of it
- * @param copiedFrom by VM of a managed host, the stores from which its disks would be copied
+ * @param copiedFrom by VM, the stores from which its disks would be copied
  * @param listings by host
  */
 record FitFacts(
@@ -42,11 +44,18 @@ record FitFacts(
       for (String name : ledger.fleet().residents(host)) {
         facts.hosts.put(name, host);
         VmState vm = ledger.fleet().get(name);
-        if (vm.host().managed()) {
+        if (vm.host().managed() || vm.goal() != null) {
           ledger
               .diskRules()
               .copies(vm)
               .forEach(copy -> facts.copiedFrom.put(name, copy.getFromStore()));
+        } else { // A survey comes before any goal, and looks ahead to the store's emptying.
+          vm.observed().getDisksList().stream()
+              .map(GuestDisk::getStore)
+              .filter(own ->
+                  ledger.diskRules().stores().get(own) instanceof Store store
+                      && !store.movesTo().isEmpty())
+              .forEach(store -> facts.copiedFrom.put(name, store));
         }
       }
       if (view.listing(host) instanceof Listing listing) {

@@ -91,7 +91,9 @@ final class FitFindings {
     for (String vm : Iterables.concat(told.getVmsList(), shutOff)) {
       if (vms.test(vm)
           && (!told.hasIfCopiedFrom()
-              || facts.copiedFrom().containsEntry(vm, told.getIfCopiedFrom()))) {
+              || facts.copiedFrom().containsEntry(vm, told.getIfCopiedFrom()))
+          && !(told.hasUnlessCopiedFrom()
+              && facts.copiedFrom().containsEntry(vm, told.getUnlessCopiedFrom()))) {
         Need need =
             needs.computeIfAbsent(
                 told.getCpu(), _ -> new Need(told, new TreeMap<>(), new TreeMap<>()));

@@ -150,6 +150,20 @@ class FitCheckTest {
   }
 
   @Test
+  void aNeedOfABaseCountsOnlyIfItsOverlayStays() {
+    host("a")
+        .addNeedsBuilder()
+        .setCpu("cpu-99")
+        .addVms("web")
+        .addVms("db")
+        .setUnlessCopiedFrom("nfs");
+    facts.copiedFrom().put("db", "nfs");
+    assertThat(check("old").misfits())
+        .extracting(Misfit::sources)
+        .containsExactly(Map.of("web", "a"));
+  }
+
+  @Test
   void whatALeftoverDefinitionNeedsIsNotHeldAgainstItsVm() {
     host("a").addNeedsBuilder().setCpu("cpu-99").addShutOffVms("off").addShutOffVms("moved");
     facts.hosts().putAll(Map.of("off", "a", "moved", "b"));

@@ -34,6 +34,7 @@ import waves.control.proto.ToAgent;
 /** The host a0 asks a new leader about an image that vm0 has left on a store. vm1 is on a1. */
 final class ImagePollsTest implements SchedulerEffects {
   private static final String STORE = "old";
+  private static final String UUID = "11111111-1111-1111-1111-111111111111";
   private static final String PATH = "/mnt/old/base";
   private static final ImageQuestion QUESTION =
       ImageQuestion.newBuilder()
@@ -42,7 +43,11 @@ final class ImagePollsTest implements SchedulerEffects {
           .addImages(AskedImage.newBuilder().setName("base").setPath(PATH).setExceptVm("vm0"))
           .build();
 
-  private final Ledger ledger = new Drill(Drill.hall(2)).evacuate().pass(0.5).ledger();
+  private final Ledger ledger =
+      new Drill(Drill.hall(2, vm -> vm.name().equals("vm0") ? vm.withUuid(UUID) : vm))
+          .evacuate()
+          .pass(0.5)
+          .ledger();
   private final AgentRegistry registry =
       new AgentRegistry(
           1, ledger, new SubmittedEntries(1, _ -> {}, this, List::of), this, new HashSet<>(), 0);
@@ -152,6 +157,16 @@ final class ImagePollsTest implements SchedulerEffects {
     list("a1", withStore().clearDiskFolders());
     polls.asked("a0", QUESTION, 0);
     assertThat(asked).containsOnlyKeys("a0", "a1");
+  }
+
+  @Test
+  void aGuestThatOnlySharesTheNameOfTheVmThatHasLeftCounts() {
+    list("a0", withStore().addShutOffGuests(Guest.newBuilder().setVm("vm0").setUuid(UUID)));
+    list("a1", withStore().addShutOffGuests(Guest.newBuilder().setVm("vm0").setUuid("another")));
+    polls.asked("a0", QUESTION, 0);
+    assertThat(asked.values())
+        .map(question -> question.getImages(0).getExceptVm())
+        .containsExactly("vm0", "");
   }
 
   @Test

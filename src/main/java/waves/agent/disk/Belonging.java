@@ -14,6 +14,7 @@ import waves.control.proto.OfferedFile;
  * @param backing the path of its backing image, or empty
  * @param names every name by which the guest's definitions know it
  * @param obstacle why it cannot be copied, or empty
+ * @param onlyInSnapshots no definition but a snapshot's would write it
  */
 public record Belonging(
     String path,
@@ -22,7 +23,19 @@ public record Belonging(
     boolean readOnly,
     String backing,
     List<String> names,
-    String obstacle) {
+    String obstacle,
+    boolean onlyInSnapshots) {
+  public Belonging(
+      String path,
+      String store,
+      String format,
+      boolean readOnly,
+      String backing,
+      List<String> names,
+      String obstacle) {
+    this(path, store, format, readOnly, backing, names, obstacle, false);
+  }
+
   public boolean isNamed(String name) {
     return path.equals(name) || names.contains(name);
   }

@@ -1,6 +1,7 @@
 package waves.agent.disk;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import java.util.HashMap;
 import java.util.List;
@@ -14,7 +15,14 @@ import waves.control.proto.ImageUse;
 
 /** Who needs which image, as one reading of all the guests of this host has found. */
 final class ImageUsers {
-  private record User(String vm, boolean writes) {}
+  private enum Access {
+    READS,
+    /** Only a snapshot of the guest has it as a disk of its own. */
+    OWNS,
+    WRITES
+  }
+
+  private record User(String vm, Access access) {}
 
   private final ListMultimap<String, User> byKey = ArrayListMultimap.create();
   private final Map<String, String> doubts = new TreeMap<>();
@@ -24,8 +32,9 @@ final class ImageUsers {
     Map<Disk, ImageKeys> known = new HashMap<>();
     new TreeMap<>(byVm)
         .forEach((vm, images) -> {
-          for (Disk disk : images.disks()) {
-            var user = new User(vm, !disk.readOnly());
+          for (Disk disk : Iterables.concat(images.disks(), images.ofSnapshots())) {
+            Access access = images.disks().contains(disk) ? Access.WRITES : Access.OWNS;
+            var user = new User(vm, disk.readOnly() ? Access.READS : access);
             known
                 .computeIfAbsent(disk.onlyRead(), _ -> ImageKeys.of(disk, folders))
                 .ofData()
@@ -49,7 +58,7 @@ final class ImageUsers {
 
   /** The same, but of the guests that may write the image, under any name. */
   ImageUse useByWriters(ImageKeys image, String exceptVm) {
-    return verdict(writing(image, exceptVm).map(vm -> vm + " writes it"), exceptVm);
+    return verdict(owning(image, exceptVm).map(vm -> vm + " writes it"), exceptVm);
   }
 
   /** A guest that is known to name the image. Finding none does not make the image free. */
@@ -57,9 +66,20 @@ final class ImageUsers {
     return users(image.ofName(), exceptVm).map(User::vm).findFirst();
   }
 
-  /** A guest that is known to write the image. Finding none does not prove that none does. */
+  /** A guest that is known to have the image as a disk that it writes, now or at its next start. */
   Optional<String> writing(ImageKeys image, String exceptVm) {
-    return users(image.ofData(), exceptVm).filter(User::writes).map(User::vm).findFirst();
+    return users(image.ofData(), exceptVm)
+        .filter(user -> user.access == Access.WRITES)
+        .map(User::vm)
+        .findFirst();
+  }
+
+  /** The same, or one that would write it in deleting a snapshot or reverting to one. */
+  Optional<String> owning(ImageKeys image, String exceptVm) {
+    return users(image.ofData(), exceptVm)
+        .filter(user -> user.access != Access.READS)
+        .map(User::vm)
+        .findFirst();
   }
 
   private Stream<User> users(List<String> keys, String exceptVm) {

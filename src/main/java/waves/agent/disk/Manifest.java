@@ -164,6 +164,7 @@ record Manifest(List<Part> parts, Map<String, FileStamp> stamps, Map<String, Str
                 .setPath(file.path())
                 .setDataBytes(dataBytes(file, known))
                 .setObstacle(file.obstacle())
+                .setOnlyInSnapshots(file.onlyInSnapshots())
                 .build();
         parts.add(new Part(disk, null, file));
       }

@@ -131,7 +131,7 @@ final class ReadOnlyReceiver implements Closeable {
     for (Path place : places) {
       if (Files.isRegularFile(place)
           && Files.size(place) == file.offer.getLengthBytes()
-          && host.others.writing(ImageKeys.of(place.toString()), transfer.getVm()).isEmpty()
+          && host.others.owning(ImageKeys.of(place.toString()), transfer.getVm()).isEmpty()
           && host.templates.mayBeShared(place, transfer.getVm(), own.indexOf(place) > 0)
           && matches(file, place)
           && (!isQcow2(file) || leadsTo(place, backing))) {

@@ -29,9 +29,15 @@ public interface Compatibility extends Capability {
    * @param words for people, as in "the bridge br7"
    * @param format agents that know only earlier formats cannot read the terms, and are not asked
    * @param ifCopiedFrom if set, it matters only where the guest's disks are copied from this store
+   * @param unlessCopiedFrom if set, it matters only where they stay on this store
    */
   record Requirement(
-      String terms, String words, int format, Way way, @Nullable String ifCopiedFrom) {}
+      String terms,
+      String words,
+      int format,
+      Way way,
+      @Nullable String ifCopiedFrom,
+      @Nullable String unlessCopiedFrom) {}
 
   /** The running guests, by each thing that they need. */
   Map<Requirement, List<String>> requirements() throws IOException;

@@ -62,6 +62,7 @@ final class Belongings {
   private final SetMultimap<String, Trait> traits = LinkedHashMultimap.create();
   private final Map<String, String> obstacles = new HashMap<>();
   private final Set<String> written = new HashSet<>();
+  private final Set<String> writtenAtStart = new HashSet<>();
   private final Set<String> own = new HashSet<>();
 
   Belongings(Folders folders, Libvirt libvirt, Predicate<String> isUnshared) {
@@ -126,6 +127,9 @@ final class Belongings {
     for (Element other : others) {
       for (List<FileReference> stated : FileReference.chains(other)) {
         List<Layer> chain = add(stated, true);
+        if (other.getTagName().equals("domain") && !chain.getFirst().file.readOnly()) {
+          writtenAtStart.add(chain.getFirst().key);
+        }
         for (Layer layer : chain) {
           boolean isTop = layer.equals(chain.getFirst());
           ownIf(written.contains(layer.key) ? !isTop : !layer.file.readOnly(), layer);
@@ -245,7 +249,8 @@ final class Belongings {
         !own.contains(layer.key),
         lower == null ? "" : layers.getOrDefault(lower.key, lower).file.name(),
         List.copyOf(names.get(layer.key)),
-        obstacles.containsKey(layer.key) ? obstacles.get(layer.key) : obstacle(layer, lower));
+        obstacles.containsKey(layer.key) ? obstacles.get(layer.key) : obstacle(layer, lower),
+        !written.contains(layer.key) && !writtenAtStart.contains(layer.key));
   }
 
   private String obstacle(Layer layer, @Nullable Layer lower) throws IOException {

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import waves.agent.disk.GuestImages;
 import waves.agent.disk.ImageHeaders;
 import waves.agent.disk.Qcow2Header;
 import waves.agent.disk.StoredDrive;
+import waves.agent.hypervisor.HostStorage;
 import waves.agent.qemu.StorageProbe;
 import waves.agent.storage.Disk;
 import waves.agent.storage.RealPath;
@@ -113,20 +115,56 @@ final class DomainImages {
     return documents;
   }
 
-  static GuestImages namedIn(List<String> documents, Libvirt libvirt) throws IOException {
+  /**
+   * Adds the backing images and ISOs that only the domain's snapshots need. The log then knows of
+   * them while this host is off, and the store that holds them is not called unused.
+   */
+  static HostStorage.Opened withBasesOfSnapshots(
+      HostStorage.Opened opened, String vm, Libvirt libvirt) throws IOException {
+    if (opened.files().isEmpty() // It has the files that any snapshot names itself.
+        || !(libvirt.find(vm).orElse(null) instanceof Domain domain
+            && DomainSnapshots.exist(libvirt, domain))) {
+      return opened;
+    }
+    Set<String> known = new HashSet<>();
+    opened.disks().stream().filter(Disk::hasPath).forEach(disk -> known.add(keyOf(disk.name())));
+    opened.files().forEach(file -> known.add(keyOf(file)));
+    List<String> files = new ArrayList<>(opened.files());
+    for (Disk image :
+        namedIn(DomainSnapshots.read(libvirt, domain).records(), libvirt).ofSnapshots()) {
+      if (image.hasPath() && image.name().startsWith("/") && known.add(keyOf(image.name()))) {
+        files.add(image.name());
+      }
+    }
+    return new HostStorage.Opened(opened.disks(), files);
+  }
+
+  /** The leader counts a guest's files, so two names of one must not both be listed. */
+  private static String keyOf(String path) {
+    return path.startsWith("/") && StorageProbe.answers(RealPath.parse(path))
+        ? RealPath.followed(path).toString()
+        : path;
+  }
+
+  private static GuestImages namedIn(List<String> documents, Libvirt libvirt) throws IOException {
+    Set<Disk> ofDefinitions = new LinkedHashSet<>();
+    Set<Disk> ofSnapshots = new LinkedHashSet<>();
     var found = new Found(libvirt);
     for (String text : documents) {
       Element document = Xml.parse(text);
+      found.disks = document.getTagName().equals("domain") ? ofDefinitions : ofSnapshots;
       FileReference.chains(document).forEach(found::addChain);
       found.addOtherImages(document);
       DomainSnapshots.definitionsOf(document).forEach(found::addOtherImages);
     }
-    return new GuestImages(List.copyOf(found.disks), found.doubt);
+    return new GuestImages(List.copyOf(ofDefinitions), List.copyOf(ofSnapshots), found.doubt);
   }
 
   /** One domain's images so far. */
   private static final class Found {
-    final Set<Disk> disks = new LinkedHashSet<>();
+    /** Takes the images of the document that is being read. */
+    Set<Disk> disks = new LinkedHashSet<>();
+
     String doubt = "";
     private final Libvirt libvirt;
 

@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.ceph.CephLogin;
@@ -213,17 +214,10 @@ final class LibvirtHost extends DrivenHost
             continue; // libvirt would hold back its definition.
           }
           for (Need need : new Needs(host, domain, belongingsForSurvey(domain)).forSurvey()) {
-            var requirement =
-                new Requirement(
-                    Json.MAPPER.writeValueAsString(need),
-                    need.words(),
-                    need.format(),
-                    need.way(),
-                    need instanceof SameDiskFolder folder ? folder.store() : null);
-            if (need instanceof SameVolume same && !found.containsKey(requirement)) {
-              Tokens.announce(same.volume(), host.volumes());
-            }
-            found.computeIfAbsent(requirement, _ -> new ArrayList<>()).add(domain.name());
+            addUser(found, need, null, domain, host);
+          }
+          for (var base : LocalBases.of(host, domain).entries()) {
+            addUser(found, base.getValue(), base.getKey(), domain, host);
           }
         } catch (Refused | GuestRefusedException e) {
           // Its destination still asks, before it starts a copy.
@@ -232,6 +226,27 @@ final class LibvirtHost extends DrivenHost
       }
     }
     return found;
+  }
+
+  private static void addUser(
+      Map<Requirement, List<String>> found,
+      Need need,
+      @Nullable String unlessCopiedFrom,
+      Domain domain,
+      Need.Host host)
+      throws IOException {
+    var requirement =
+        new Requirement(
+            Json.MAPPER.writeValueAsString(need),
+            need.words(),
+            need.format(),
+            need.way(),
+            need instanceof SameDiskFolder folder ? folder.store() : null,
+            unlessCopiedFrom);
+    if (need instanceof SameVolume same && !found.containsKey(requirement)) {
+      Tokens.announce(same.volume(), host.volumes());
+    }
+    found.computeIfAbsent(requirement, _ -> new ArrayList<>()).add(domain.name());
   }
 
   /** A guest whose storage hangs is asked about as if it brought nothing, until that answers. */
@@ -271,7 +286,7 @@ final class LibvirtHost extends DrivenHost
 
   @Override
   public List<Disk> storedDisks(String vm) throws IOException {
-    return opened(vm).disks();
+    return of(vm).opened().disks();
   }
 
   @Override
@@ -286,7 +301,7 @@ final class LibvirtHost extends DrivenHost
 
   @Override
   public Opened opened(String vm) throws IOException {
-    return of(vm).opened();
+    return DomainImages.withBasesOfSnapshots(of(vm).opened(), vm, attachment.daemon);
   }
 
   @Override

@@ -34,7 +34,7 @@ public final class Namesakes {
   }
 
   /** Whether the guest's UUID shows that it is not this VM. */
-  static boolean isOther(VmState vm, Guest guest) {
+  public static boolean isOther(VmState vm, Guest guest) {
     return vm.vm().isOtherThan(guest.getUuid())
         || (vm.observed().getUuidHash() != 0 && isNews(vm, guest));
   }

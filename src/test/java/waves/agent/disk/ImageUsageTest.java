@@ -199,6 +199,14 @@ final class ImageUsageTest {
   }
 
   @Test
+  void theBaseOfASnapshotIsItsGuestsOwnThoughThatDoesNotWriteIt() {
+    var snapshot = new GuestImages(List.of(), List.of(Disk.file(image.toString(), false)), "");
+    var users = new ImageUsers(Map.of("sibling", snapshot), shelf.folders());
+    assertThat(users.writing(ImageKeys.of(image.toString()), "")).isEmpty();
+    assertThat(users.owning(ImageKeys.of(image.toString()), "")).contains("sibling");
+  }
+
+  @Test
   void aHardLinkOutlastsTheImagesNameButSharesItsWrites() throws IOException {
     Path link = Files.createLink(root.resolve("link"), image);
     here.put("twin", new GuestImages(List.of(Disk.file(link.toString(), false))));

@@ -19,10 +19,12 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import waves.agent.hypervisor.DiskMoves;
+import waves.agent.hypervisor.HostStorage;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorDriver;
 import waves.agent.hypervisor.SharedImages;
 import waves.control.proto.AskedImage;
+import waves.control.proto.GuestDisk;
 import waves.control.proto.ImageUse;
 import waves.control.proto.ImageUse.Verdict;
 
@@ -87,6 +89,12 @@ class LibvirtImagesIT {
     virsh("detach-disk", vm, "vda", "--config");
     virsh("attach-disk", vm, top, "vda", "--subdriver=qcow2", "--config");
     assertUsed();
+    assertThat(agent.capability(HostStorage.class).orElseThrow().opened(vm).files())
+        .contains(base.toString());
+    assertThat(agent.capability(DiskMoves.class).orElseThrow().movableDisks(vm))
+        .filteredOn(GuestDisk::getOnlyInSnapshots)
+        .map(GuestDisk::getPath)
+        .containsExactly(overlay.toString());
   }
 
   @Test

@@ -25,7 +25,9 @@ import waves.control.proto.OpenFile;
  *
  * <ul>
  *   <li>Two guests that write one disk would each get a copy, and would silently stop seeing each
- *       other's writes.
+ *       other's writes. An image that only a guest's snapshots name counts as read by it. It could
+ *       not be copied while another guest writes it, so that one blocks the first, and not the
+ *       reverse.
  *   <li>An older agent asks no other host before it sets a store's image aside, so under it a guest
  *       that only reads the disk is enough.
  * </ul>
@@ -81,7 +83,7 @@ final class SharedDisks {
     }
     var user = new User(host, guest.getVm(), guest.getUuid());
     for (GuestDisk disk : guest.getDisksList()) {
-      keysOf(host, disk).forEach(key -> uses.add(new Use(key, user, true)));
+      keysOf(host, disk).forEach(key -> uses.add(new Use(key, user, !disk.getOnlyInSnapshots())));
     }
     for (OpenFile file : guest.getStorage().getFilesList()) {
       var key = new Key("", file.getStore(), file.getKey());
@@ -131,8 +133,13 @@ final class SharedDisks {
     }
     List<Key> keys = keysOf(host, disk);
     if (other(writers, keys, guest).orElse(null) instanceof User writer) {
+      if (disk.getOnlyInSnapshots()) {
+        return Optional.of(
+            "one of its snapshots names %s, which %s on %s writes now. Move that VM first, or delete the snapshot"
+                .formatted(disk.getPath(), writer.vm, writer.host));
+      }
       return Optional.of(
-          "%s on %s writes %s too, and a copy would split that disk in two. Take it from all but one of them with `virsh detach-disk --config`, and delete their snapshots that name it"
+          "%s on %s writes %s too, and a copy would split that disk in two. Take it from all but one of them with `virsh detach-disk --config`"
               .formatted(writer.vm, writer.host, disk.getPath()));
     }
     return AgentRevision.provesSafety(listing)

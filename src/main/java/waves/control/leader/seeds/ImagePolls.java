@@ -1,5 +1,7 @@
 package waves.control.leader.seeds;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -177,15 +179,30 @@ public final class ImagePolls {
             new ArrayList<>(images.stream().map(unasked::useOf).toList()),
             new TreeSet<>(unasked.ableToAnswer()));
     queue.poll = poll;
-    ToAgent message =
-        ToAgent.newBuilder()
-            .setImageQuestion(
-                ImageQuestion.newBuilder()
-                    .setNumber(poll.number)
-                    .setStore(store)
-                    .addAllImages(images))
+    Set<String> excepted = images.stream().map(AskedImage::getExceptVm).collect(toSet());
+    ImageQuestion common =
+        ImageQuestion.newBuilder()
+            .setNumber(poll.number)
+            .setStore(store)
+            .addAllImages(images)
             .build();
-    poll.awaited.forEach(host -> effects.send(host, message));
+    for (String host : poll.awaited) {
+      Set<String> namesakes = UnaskedHosts.namesakes(registry.session(host).sent, excepted, ledger);
+      effects.send(
+          host, ToAgent.newBuilder().setImageQuestion(counting(namesakes, common)).build());
+    }
     finishIfAnswered(queue, poll);
+  }
+
+  /** The question, changed so that the guests of these names count as users. */
+  private static ImageQuestion counting(Set<String> vms, ImageQuestion question) {
+    if (vms.isEmpty()) {
+      return question;
+    }
+    ImageQuestion.Builder changed = question.toBuilder();
+    changed.getImagesBuilderList().stream()
+        .filter(image -> vms.contains(image.getExceptVm()))
+        .forEach(AskedImage.Builder::clearExceptVm);
+    return changed.build();
   }
 }

@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import waves.control.guests.AgentRevision;
 import waves.control.guests.ImageUses;
 import waves.control.leader.agents.AgentRegistry;
 import waves.control.leader.leases.Session;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.Namesakes;
 import waves.control.ledger.ShutOffVms;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.AgentState;
@@ -69,6 +71,20 @@ final class UnaskedHosts {
     return able;
   }
 
+  /** Those of these VMs whose names another guest has in the listing, which is so no leftover. */
+  static Set<String> namesakes(Listing listing, Set<String> vms, Ledger ledger) {
+    return Stream.concat(listing.getGuestsList().stream(), listing.getShutOffGuestsList().stream())
+        .filter(guest -> vms.contains(guest.getVm()) && isNamesake(guest, ledger))
+        .map(Guest::getVm)
+        .collect(toSet());
+  }
+
+  /** Nothing shows that a guest is a VM that the log no longer has. */
+  private static boolean isNamesake(Guest guest, Ledger ledger) {
+    return !(ledger.fleet().find(guest.getVm()) instanceof VmState vm)
+        || Namesakes.isOther(vm, guest);
+  }
+
   /** What the other hosts add to the verdict. */
   ImageUse useOf(AskedImage image) {
     return first(usersByKey.get(ImageUses.keyOf(image.getPath())), image)
@@ -89,7 +105,10 @@ final class UnaskedHosts {
 
   private void judgeListed(String host, Listing listing) {
     for (List<Guest> guests : List.of(listing.getGuestsList(), listing.getShutOffGuestsList())) {
-      guests.forEach(guest -> noteUsers(host, guest.getVm(), guest.getStorage().getFilesList()));
+      for (Guest guest : guests) {
+        String vm = isNamesake(guest, ledger) ? "" : guest.getVm();
+        noteUsers(host, vm, guest.getStorage().getFilesList());
+      }
     }
     if (hasStore(listing)) {
       ImageUse tooOld =

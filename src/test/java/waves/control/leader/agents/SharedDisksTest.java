@@ -70,6 +70,17 @@ final class SharedDisksTest {
   }
 
   @Test
+  void aSnapshotIsNoWriterButCannotTakeADiskThatAnotherGuestWrites() {
+    Guest.Builder writer = guest("db", disk("nfs", "/mnt/data"));
+    Guest.Builder former = guest("former", disk("nfs", "/mnt/data").setOnlyInSnapshots(true));
+    shutOffOnA2(former);
+    assertThat(obstacleOnA1(listing().addGuests(writer))).isEmpty();
+    assertThat(obstacleOnA1(listing().addGuests(former.clone().setVm("sibling")))).isEmpty();
+    shutOffOnA2(writer);
+    assertThat(obstacleOnA1(listing().addGuests(former))).contains("which db on a2 writes now");
+  }
+
+  @Test
   void aReaderBlocksOnlyAnOlderAgent() {
     Guest.Builder clone = Guest.newBuilder().setVm("clone");
     clone
