@@ -17,6 +17,7 @@ A device that is set aside again loses its earlier notes on that host.
 | Drop an id's notes when it is set aside again, or is seen outside the trash | It misses another host's move, and a restore while the agent is down. |
 | Note the entry's time of deletion | It is known only after the command, so an agent that died in between would have to guess. |
 | Take back an image that the operator has put in the trash again, if it is unwritten | Ceph cannot show that. The header's time misses a minute of writes, and `rbd trash mv` itself renews the object map's. |
+| Read the expiries with `rbd trash ls --long` | Built first, in fe7b7b6d. It opens every image in the trash, and failed in a run of `checks/ceph` while another image was being removed. The agent now reads the one stored entry. |
 
 **Cost.** An image that was restored is no longer listed or deleted by `waves`, even if it goes back to the trash unchanged. Two stays share an expiry once in 750,000.
 

@@ -9,9 +9,10 @@ Ceph 16 also removes an image by way of the trash, and in a full pool it cannot 
 
 **Fix.** A server of an RBD image is killed 15 s after its stream has ended, and any server that has not opened its image in 30 s. The seed goes once Ceph has dropped the dead client's watch.
 The agent creates the trash's object before it creates a seed.
+Ceph renames no image in a full pool either. So an attempt that turns back there deletes its copies, if only the agent has written them, and does not make them a seed again.
 
 **Cost.** If a stream ends early in a stall of over 15 s, the next one waits up to 30 s for that watch.
 
-**Left.** Ceph renames no image in a full pool. So a copy that an attempt has under its guest's name can be taken back and deleted only once the pool has room.
+**Left.** In a namespace of a full pool, every `rbd` command of Ceph 16 waits, even `rbd info`. Nothing can be deleted there until the pool has room.
 
-**Test.** `RbdMovesIT.aServerThatCannotCloseItsCopyIsKilled`.
+**Tests.** `RbdMovesIT.aServerThatCannotCloseItsCopyIsKilled` and `aCopyThatTurnsBackInAFullPoolGivesItsSpaceBack`.

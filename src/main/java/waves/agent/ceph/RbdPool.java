@@ -34,6 +34,9 @@ public record RbdPool(PoolSettings settings, Keys keys) {
   /** With an image's id, this names the group that keeps Ceph from removing that image. */
   private static final String GROUP = "waves-set-aside-";
 
+  /** The object that lists the trash. */
+  private static final String TRASH = "rbd_trash";
+
   private static final int EPERM = 1;
   private static final int ENOENT = 2;
   private static final int EEXIST = 17;
@@ -73,7 +76,7 @@ public record RbdPool(PoolSettings settings, Keys keys) {
       boolean hasObjectMap) {}
 
   /** Ceph's programs are run in UTC. */
-  static Instant parseTime(String printed) {
+  private static Instant parseTime(String printed) {
     return LocalDateTime.parse(printed, CTIME).toInstant(ZoneOffset.UTC);
   }
 
@@ -167,9 +170,14 @@ public record RbdPool(PoolSettings settings, Keys keys) {
 
   @CanIgnoreReturnValue
   private String rados(String command, String object) throws IOException {
+    return new String(radosBytes(command, object), StandardCharsets.UTF_8).strip();
+  }
+
+  private byte[] radosBytes(String... command) throws IOException {
     String[] names = (settings.pool() + "/").split("/", -1);
-    List<String> words = List.of("--pool=" + names[0], "--namespace", names[1], command, object);
-    return new String(login().run("rados", words, LIMIT), StandardCharsets.UTF_8).strip();
+    List<String> words = new ArrayList<>(List.of("--pool=" + names[0], "--namespace", names[1]));
+    words.addAll(List.of(command));
+    return login().run("rados", words, LIMIT);
   }
 
   /** Whether the cluster has this snapshot, which is named as {@code POOL/IMAGE@SNAPSHOT}. */
@@ -217,11 +225,36 @@ public record RbdPool(PoolSettings settings, Keys keys) {
         1L << Integer.parseInt(defaults.getOrDefault("rbd_default_order", "22")));
   }
 
-  /** The images in the pool's trash, by their ids. */
-  public Map<String, TrashEntry> trash() throws IOException {
-    return ask(LIMIT, "trash ls --long", settings.pool())
+  /** By their ids, the names that the images in the pool's trash had. */
+  public Map<String, String> trash() throws IOException {
+    return ask(LIMIT, "trash ls", settings.pool())
         .valueStream()
-        .collect(Collectors.toMap(entry -> entry.path("id").asText(), TrashEntry::of));
+        .collect(
+            Collectors.toMap(
+                entry -> entry.path("id").asText(), entry -> entry.path("name").asText()));
+  }
+
+  /**
+   * Empty if the image is not in the trash. It reads the stored entry, because {@code rbd trash ls
+   * --long} opens every image there, and fails if one of them is being removed.
+   */
+  public Optional<TrashEntry> trashEntry(String id) throws IOException {
+    try {
+      return Optional.of(TrashEntry.decode(radosBytes("getomapval", TRASH, "id_" + id, "-")));
+    } catch (CephLogin.Failure failure) {
+      if (failure.beginsWith("No such key: ")
+          || (failure.beginsWith("error getting omap value ") && failure.isError(ENOENT))) {
+        return Optional.empty();
+      }
+      throw failure;
+    }
+  }
+
+  /** Whether a client keeps flushed writes in a cache on its own host, or did when it died. */
+  public boolean hasPersistentCache(String image) throws IOException {
+    return askAbout("image-meta list", image)
+        .filter(keys -> keys.has(".rbd_persistent_cache_state"))
+        .isPresent();
   }
 
   /**
@@ -229,7 +262,7 @@ public record RbdPool(PoolSettings settings, Keys keys) {
    * not create that object once the pool is full.
    */
   public void prepareTrash() throws IOException {
-    ignoring(EEXIST, () -> rados("create", "rbd_trash"));
+    ignoring(EEXIST, () -> rados("create", TRASH));
   }
 
   private interface Command {

@@ -2,8 +2,11 @@ package waves.agent.ceph;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Duration;
 import java.time.Instant;
 
@@ -12,11 +15,8 @@ import java.time.Instant;
  * not tell whether it has been restored and used in between. Its time of expiry does: each stay
  * that an agent begins gets its own, in the far future, which serves as a <b>mark</b>. It also
  * keeps {@code rbd trash purge} from deleting the image.
- *
- * @param name the one that the image had, and has again once it is restored
- * @param expires {@link Instant#EPOCH} if that has passed
  */
-public record TrashEntry(String name, Instant deleted, Instant expires) {
+public record TrashEntry(Instant deleted, Instant expires) {
   /** Agents of earlier releases gave every stay this mark. */
   public static final long SHARED_MARK = 0;
 
@@ -28,16 +28,30 @@ public record TrashEntry(String name, Instant deleted, Instant expires) {
   /** Ceph's times end in 2106. */
   private static final int MARKS = 750_000;
 
-  private static final String PROTECTED = "protected until ";
+  /**
+   * The structure's version, the oldest that can read it, its length, and who trashed the image.
+   */
+  private static final int HEAD_BYTES = 7;
 
-  static TrashEntry of(JsonNode listed) {
-    String status = listed.path("status").asText();
-    return new TrashEntry(
-        listed.path("name").asText(),
-        RbdPool.parseTime(listed.path("deleted_at").asText()),
-        status.startsWith(PROTECTED)
-            ? RbdPool.parseTime(status.substring(PROTECTED.length()))
-            : Instant.EPOCH);
+  /** The form of the stored entry that this reads. Later ones only add to its end. */
+  private static final int FORM = 1;
+
+  /** Reads Ceph's {@code TrashImageSpec}: its head, the image's name, and the two times. */
+  static TrashEntry decode(byte[] stored) throws IOException {
+    ByteBuffer bytes = ByteBuffer.wrap(stored).order(ByteOrder.LITTLE_ENDIAN);
+    try {
+      if (bytes.get(1) != FORM) {
+        throw new IOException("Ceph keeps its trash in a form that this release cannot read");
+      }
+      bytes.position(HEAD_BYTES + Integer.BYTES + bytes.getInt(HEAD_BYTES));
+      return new TrashEntry(readTime(bytes), readTime(bytes));
+    } catch (BufferUnderflowException | IndexOutOfBoundsException | IllegalArgumentException e) {
+      throw new IOException("an entry of Ceph's trash is cut short", e);
+    }
+  }
+
+  private static Instant readTime(ByteBuffer bytes) {
+    return Instant.ofEpochSecond(Integer.toUnsignedLong(bytes.getInt()), bytes.getInt());
   }
 
   /** The mark for the stay of this name. A command that is repeated must give the same one. */

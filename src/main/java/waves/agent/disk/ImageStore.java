@@ -171,6 +171,12 @@ interface ImageStore {
   /** Takes the guest's name away from the copy, and leaves any other image of that name. */
   void withdraw(SeedNote.Image copy, String place) throws IOException;
 
+  /**
+   * For a published copy that only the agent has written. Storage that is full may hold up the
+   * {@link #withdraw} of a copy, and every guest's writes, until something is deleted.
+   */
+  default void deleteIfStorageIsFull(SeedNote.Image copy) throws IOException {}
+
   /** Leaves a copy that is published to the guest, so that it is no longer the seed's. */
   void disown(SeedNote.Image copy) throws IOException;
 

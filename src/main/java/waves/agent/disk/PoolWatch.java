@@ -60,7 +60,8 @@ final class PoolWatch {
 
   private final RbdPool pool;
   private final Remembered<String, DatedSpace> space;
-  private final Remembered<String, Map<String, TrashEntry>> trash;
+  private final Remembered<String, Map<String, String>> trash;
+  private final Remembered<String, Optional<TrashEntry>> trashEntries;
   private final Remembered<String, Long> dataBytes;
   private final Remembered<Use, String> obstacles;
   private final Remembered<String, Optional<RbdPool.Info>> headers;
@@ -77,6 +78,7 @@ final class PoolWatch {
           return new DatedSpace(pool.space(), askedAtNs);
         });
     trash = new Remembered<>(_ -> pool.trash());
+    trashEntries = new Remembered<>(pool::trashEntry);
     dataBytes = new Remembered<>(pool::dataBytes);
     obstacles = new Remembered<>(this::obstacle);
     headers = new Remembered<>(pool::info);
@@ -91,14 +93,29 @@ final class PoolWatch {
     return Workers.await(space.get("", kept)).space;
   }
 
+  /** It asks now, and is true only if the cluster says so. */
+  boolean isFull() {
+    try {
+      return space.renew("").space.freeBytes() == 0;
+    } catch (IOException noFigures) {
+      return false;
+    }
+  }
+
   /** For while copies fill the pool. */
   PoolRoom.Figures recentFigures() throws IOException {
     DatedSpace last = Workers.await(space.get("", RECENT));
     return new PoolRoom.Figures(last.space.usableBytes(), last.askedAtNs);
   }
 
-  Map<String, TrashEntry> trash() throws IOException {
-    return Workers.await(trash.get("", RECENT));
+  /** One question tells which images are there at all, so each entry is read only now and then. */
+  Optional<TrashEntry> trashEntry(String id) throws IOException {
+    if (Workers.await(trash.get("", RECENT)).containsKey(id)) {
+      boolean isKnown = trashEntries.peek(id).filter(Optional::isPresent).isPresent();
+      return Workers.await(trashEntries.get(id, isKnown ? IDLE_KEPT : RECENT));
+    }
+    trashEntries.forget(id);
+    return Optional.empty();
   }
 
   Optional<RbdPool.Info> info(String image) throws IOException {
@@ -170,6 +187,10 @@ final class PoolWatch {
     Optional<RbdPool.Info> found = pool.info(image);
     if (found.filter(header -> header.snapshots() > 0).isPresent()) {
       return "its RBD snapshots would be left behind; it can move after `rbd snap purge`";
+    } else if (pool.hasPersistentCache(image)) {
+      return "a host's persistent write-back cache may hold writes that Ceph lacks; it can move"
+                 + " once its guest has been shut down cleanly, or runs without"
+                 + " `rbd_persistent_cache_mode`";
     }
     int own = readers.count(image);
     List<String> clients = pool.watchers(image);
@@ -187,7 +208,8 @@ final class PoolWatch {
     }
   }
 
-  void trashChanged() throws IOException {
+  void trashChanged(String id) throws IOException {
+    trashEntries.forget(id);
     var _ = trash.renew("");
   }
 }

@@ -922,6 +922,11 @@ public final class QemuDiskMoves implements DiskMoves, SharedImages {
           !missing
               && !written
               && (writtenAt.isPresent() || !seed.hasAny(folders, copy -> !copy.isAsNoted()));
+      if (own && !mayHaveRun) {
+        for (SeedNote.Image copy : seed.images()) {
+          folders.images(copy).deleteIfStorageIsFull(copy);
+        }
+      }
       seed.withdraw(folders);
       if (own && !mayHaveRun) {
         seed.returned(

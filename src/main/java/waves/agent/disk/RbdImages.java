@@ -12,7 +12,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -136,7 +135,7 @@ final class RbdImages implements ServedImages {
   @Override
   public Optional<Status> find(String image) throws IOException {
     if (image.contains(IN_TRASH)) {
-      boolean isThere = isStillInTrash(image, remembers ? watch::trash : pool::trash);
+      boolean isThere = isStillInTrash(image, remembers);
       return Optional.of(new Status(identity(trashId(image)), UNKNOWN, UNKNOWN, Long.MAX_VALUE))
           .filter(_ -> isThere);
     }
@@ -148,11 +147,12 @@ final class RbdImages implements ServedImages {
   }
 
   /** False once it has been restored, even if somebody has put it in the trash again since. */
-  private boolean isStillInTrash(String aside, Workers.Call<Map<String, TrashEntry>> trash)
-      throws IOException {
+  private boolean isStillInTrash(String aside, boolean mayBeOld) throws IOException {
+    String id = trashId(aside);
     try {
       return noteOf(aside).orElse(null) instanceof Note note
-          && trash.run().get(trashId(aside)) instanceof TrashEntry entry
+          && (mayBeOld ? watch.trashEntry(id) : pool.trashEntry(id)).orElse(null)
+              instanceof TrashEntry entry
           && entry.isStay(
               note.identity, Files.getLastModifiedTime(fileOf(aside, NOTE)).toInstant());
     } catch (NoSuchFileException deletedMeanwhile) {
@@ -466,6 +466,17 @@ final class RbdImages implements ServedImages {
     note(copy.file(), new Note("", 0));
   }
 
+  /** Ceph renames no image in a full pool, but it does remove one. */
+  @Override
+  public void deleteIfStorageIsFull(SeedNote.Image copy) throws IOException {
+    if (watch.isFull()) {
+      String name = presentName(copy.file());
+      LOG.warn("deleting a copy from a full pool vm={} image={}", copy.vm(), prefix + name);
+      remove(name);
+      watch.changed(name);
+    }
+  }
+
   @Override
   public void disown(SeedNote.Image copy) throws IOException {
     note(copy.file(), new Note("", 0));
@@ -495,17 +506,17 @@ final class RbdImages implements ServedImages {
   @Override
   public void finishSettingAside(String image, String aside) throws IOException {
     watch.changed(nameOf(image));
-    watch.trashChanged();
+    watch.trashChanged(trashId(aside));
   }
 
   @Override
   public void delete(String image) throws IOException {
     if (image.contains(IN_TRASH)) {
-      if (isStillInTrash(image, pool::trash)) {
+      if (isStillInTrash(image, false)) {
         pool.removeFromTrash(trashId(image));
       }
       Files.deleteIfExists(fileOf(image, NOTE));
-      watch.trashChanged();
+      watch.trashChanged(trashId(image));
     } else if (isSeed(image)) {
       remove(nameOf(image));
       Files.deleteIfExists(fileOf(image, NOTE));

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -26,10 +27,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.KnownBug;
 import waves.agent.ceph.PoolSettings;
 import waves.agent.ceph.RbdImage;
 import waves.agent.ceph.RbdPool;
-import waves.agent.ceph.TrashEntry;
 import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.References;
@@ -118,7 +119,7 @@ final class RbdMovesIT {
     String id = from.settings().pool() + "/" + Iterables.getOnlyElement(from.trash().keySet());
     assertThatIOException() // A purge with a threshold removes images in this way.
         .isThrownBy(() -> ceph.run("rbd trash rm --no-progress --force " + id));
-    assertThat(from.trash().values()).extracting(TrashEntry::name).containsExactly("web");
+    assertThat(from.trash()).containsValue("web");
     pair.source.deleteSetAside(
         DeleteDisks.newBuilder().setVm(VM).setAttempt(1).setPath(old.getPath()).build());
     assertThat(from.trash()).isEmpty();
@@ -370,6 +371,64 @@ final class RbdMovesIT {
     assertThat(to.trash()).hasSize(1);
   }
 
+  /** It has a pool of its own, since {@code rbd} cannot even read in a namespace of a full one. */
+  @Test
+  void aCopyThatTurnsBackInAFullPoolGivesItsSpaceBack() throws IOException {
+    ceph.run("ceph osd pool create small 1");
+    to = poolNamed("small");
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .ignoreExceptions()
+        .until(() -> to.space().freeBytes() > 0);
+    pair.restartAgents();
+    bootOnImage();
+    pair.copy(1);
+    ceph.run("ceph osd pool set-quota small max_objects 1");
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> ceph.run("ceph osd pool ls detail").contains("full_quota"));
+
+    pair.destination.settleDisks(pair.attempt(1), Ending.TURNED_BACK, false);
+
+    assertThat(names(to)).isEmpty();
+    assertThat(pair.destination.lacksCopies(pair.transfer)).isTrue();
+  }
+
+  /** Debian has no such cache, so this sets the key that a client of one does. */
+  @Test
+  void anImageWithWritesInAHostsCacheIsNotCopied() throws IOException {
+    shutOffOnImage();
+    ceph.run(
+        "rbd image-meta set %s/web .rbd_persistent_cache_state {}"
+            .formatted(from.settings().pool()));
+
+    assertThatIOException().isThrownBy(pair::seed).withMessageContaining("write-back cache");
+  }
+
+  @Test
+  @KnownBug(value = "guest-freezes-as-its-migration-begins", failsWith = "QEMU's answer")
+  void aStallThatBeginsJustAfterTheAgentsReadDoesNotHoldQemu() throws IOException {
+    importImage(from, "web", expected);
+    Path uncached = home.resolve("uncached.conf");
+    boot(
+        ",conf="
+            + Files.writeString(uncached, Files.readString(ceph.config) + "rbd_cache = false\n"));
+    var stalled = new AtomicBoolean();
+    var images =
+        new ImageDescriptions(
+            _ -> List.of(),
+            () -> {
+              ceph.signalOsd("STOP");
+              stalled.set(true);
+              return List.of();
+            });
+    var description = Workers.begin(() -> images.layout(pair.qmp()).call("query-block"));
+    await().atMost(Duration.ofMinutes(1)).until(stalled::get);
+    try (Closeable _ = () -> ceph.signalOsd("CONT")) {
+      assertThat(description).as("QEMU's answer").succeedsWithin(Duration.ofSeconds(2));
+    }
+  }
+
   @Test
   void whatAnAgentHasNotWatchedIsKeptInTheTrash() throws IOException {
     bootOnImage();
@@ -529,6 +588,10 @@ final class RbdMovesIT {
   private static RbdPool store(String name) throws IOException {
     String pool = "vms/" + name + tests;
     ceph.run("rbd namespace create " + pool);
+    return poolNamed(pool);
+  }
+
+  private static RbdPool poolNamed(String pool) {
     return new RbdPool(
         PoolSettings.parse(
             "rbd:%s,mon=%s,user=guest,secret=%s".formatted(pool, ceph.monitorAddress, SECRET)),
