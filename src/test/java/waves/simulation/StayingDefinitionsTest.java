@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.KnownBug;
 import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
@@ -191,16 +192,8 @@ class StayingDefinitionsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void filesThatDropADeadHostLeaveItsRackOccupiedUntilItsVmIsLeftOrGivenUp(boolean left) {
-    Site twoInARack =
-        site.withHosts(
-            site.hosts().stream()
-                .map(host ->
-                    host.name().equals("a0")
-                        ? new Host("a0", "a", "r1", host.memoryBytes(), 16, 25 * Units.GBPS)
-                        : host)
-                .toList());
     define("a0", LOCAL);
-    drill.survey(twoInARack);
+    drill.survey(withA0InR1());
     powerOff("a0");
     drill.survey(site.withHosts(site.hosts().stream().skip(1).toList()));
 
@@ -243,6 +236,43 @@ class StayingDefinitionsTest {
     powerOff("a0");
 
     assertThat(safeRacks()).doesNotContain("r0", "r3");
+  }
+
+  @Test
+  @KnownBug(value = "dropped-off-host-is-not-named-in-a-safe-rack", failsWith = "safe on a word")
+  void aRackIsSafeOnlyOnAWordIfFilesHaveDroppedAHostOfItThatIsOff() {
+    drill.survey(withA0InR1());
+    powerOff("a0");
+    drill.survey(site.withHosts(site.hosts().stream().skip(1).toList()));
+    assertThat(evacuate()).contains("r1");
+
+    assertThat(drill.lookAtRacks().status().racks().safeOnWord())
+        .as("safe on a word")
+        .contains("r1");
+  }
+
+  @Test
+  @KnownBug(value = "left-vm-stays-left-after-an-unseen-run", failsWith = "racks that are safe")
+  void aVmThatHasRunSinceItWasLeftNeedsANewDecision() {
+    define("a0", LOCAL);
+    survey();
+    leave();
+    drill.fault(Fault.Action.KILL, "a0", 20);
+    turn("a0", Power.ON);
+    turn("a0", Power.SHUT_OFF);
+    drill.ask(Command.newBuilder().setSetPaused(true));
+
+    assertThat(evacuate()).as("racks that are safe").doesNotContain("r0");
+  }
+
+  private Site withA0InR1() {
+    return site.withHosts(
+        site.hosts().stream()
+            .map(host ->
+                host.name().equals("a0")
+                    ? new Host("a0", "a", "r1", host.memoryBytes(), 16, 25 * Units.GBPS)
+                    : host)
+            .toList());
   }
 
   private SimulatedHypervisor hypervisor(String host) {

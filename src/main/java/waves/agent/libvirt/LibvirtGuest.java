@@ -427,14 +427,18 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
     // Its next boot needs the disks of its stored definition, which does not name their backing
     // images.
     Set<Disk> open = domain.isActive() ? Set.copyOf(disks) : Set.of();
-    Element next = Xml.parse(client().xml(domain, Libvirt.XML_INACTIVE));
-    for (Disk disk : DomainDisks.of(next)) {
-      if (!open.contains(DomainDisks.asFarAsKnown(disk, client()))) {
-        disks.addAll(BackingFiles.chainOf(disk, next, client()));
-      }
-    }
+    List<Element> starts = new ArrayList<>();
+    starts.add(Xml.parse(client().xml(domain, Libvirt.XML_INACTIVE)));
+    SavedDisks.definition(client(), domain).ifPresent(starts::add);
     List<String> files = new ArrayList<>(DomainDisks.otherFiles(xml));
-    files.addAll(DomainDisks.filesToStart(next));
+    for (Element next : starts) {
+      for (Disk disk : DomainDisks.of(next)) {
+        if (!open.contains(DomainDisks.asFarAsKnown(disk, client()))) {
+          disks.addAll(BackingFiles.chainOf(disk, next, client()));
+        }
+      }
+      files.addAll(DomainDisks.filesToStart(next));
+    }
     files.addAll(DomainSnapshots.read(client(), domain).writtenFiles());
     if (domain.isActive() && Xml.child(xml, "memoryBacking") != null) {
       files.addAll(memoryPaths(domain));
@@ -600,7 +604,12 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
 
   /** The login of one of the disks that {@link #opened} gives. */
   Optional<CephLogin> cephLogin(Disk disk) throws IOException {
-    Map<Disk, RbdImage> all = rbdImages(Libvirt.XML_INACTIVE);
+    Map<Disk, RbdImage> all = new HashMap<>();
+    if (client().find(vm).orElse(null) instanceof Domain domain
+        && SavedDisks.definition(client(), domain).orElse(null) instanceof Element saved) {
+      all.putAll(new RbdDisks(client()).of(saved));
+    }
+    all.putAll(rbdImages(Libvirt.XML_INACTIVE));
     all.putAll(rbdImages(0));
     return Optional.ofNullable(all.get(disk.writable())).map(RbdImage::login);
   }
