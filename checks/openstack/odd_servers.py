@@ -7,7 +7,8 @@ import subprocess
 
 from cluster import SITE, require, until
 
-PARTS = ['failed-start', 'failed-reboot', 'raw-disk', 'deleted-image', 'flattened-disk', 'restore-cold']
+PARTS = ['failed-start', 'failed-reboot', 'raw-disk', 'deleted-image', 'flattened-disk', 'restore-cold',
+         'failing-last-step']
 
 
 class Server:
@@ -157,3 +158,15 @@ def restore_cold(cluster):
         server.await_state('ACTIVE', 'c4')
         server.disk('read')
         cluster.restart('ctl', 'nova-api')
+
+
+def failing_last_step(cluster):
+    """Status must say why Nova cannot define a server that has landed."""
+    with own_server(cluster, 38) as server:
+        server.stop()
+        cluster.waves('move', server.domain, '--to', 'c4')
+        until('the attempt', lambda: any((cluster.offers('c3') / server.domain).glob('taken-*')), every=0.002)
+        cluster.on('c4', '/lab/service', 'kill', 'nova-compute')
+        until('the reason', lambda: 'failed with MessagingTimeout' in cluster.waves('status', allowed=range(4)), 2)
+        cluster.on('c4', '/lab/service', 'start', 'nova-compute')
+        server.await_state('SHUTOFF', 'c4')

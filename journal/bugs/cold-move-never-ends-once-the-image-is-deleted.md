@@ -6,5 +6,6 @@
 
 **Fix.** [The driver fetches nothing after the commit](cold-migration-needs-glance-after-its-commit.md). An owner's own resize of a flattened server made the same fetch, and no host need have the image
 any more. So the driver now skips that fetch for every flattened qcow2 disk, and only grows the disk.
+The driver also notes why a last step has failed, and the agent passes that on to `waves status`.
 
-**Test.** `checks/nova --local flattened-disk`.
+**Tests.** `checks/nova --local flattened-disk failing-last-step`, and `BookingProgressTest.aLastStepThatKeepsFailingIsShownWithItsReason`.

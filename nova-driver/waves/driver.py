@@ -160,7 +160,7 @@ class WavesDriver(driver.LibvirtDriver):
             landed = offer.has_landed()
             LOG.info('waves: %s %s', 'landed' if landed else 'withdrew', offer.domain)
             records = ColdRecords if 'cold' in migration else Records
-            records(self._manager, migration, landed, offer.domain in self._to_boot).settle(context)
+            records(self._manager, migration, landed, offer.domain in self._to_boot).settle(context, offer.tell_failure)
             self._to_boot.discard(offer.domain)
             offer.close()
             LOG.info('waves: recorded %s', offer.domain)

@@ -8,10 +8,12 @@ import pathlib
 from typing import IO, Any
 
 from nova.objects.base import NovaObject
+from oslo_utils import strutils
 
 FOLDER = pathlib.Path('/var/lib/waves-offers')
 # The schedulers' requests have ids that begin so, and Nova passes a request's id on to the source.
 REQUEST_MARK = 'req-77617665-7300-'
+MOST_FAILURE_CHARS = 300
 
 
 def is_from_waves(context: Any) -> bool:
@@ -103,6 +105,12 @@ class Offer:
 
     def has_landed(self) -> bool:
         return self._path('landed').exists()
+
+    def tell_failure(self, failure: Exception) -> None:
+        """The leader shows it in its status. The error of a remote call has a traceback after its first line."""
+        words = strutils.mask_password(f'{type(failure).__name__}: {failure}'.splitlines()[0])
+        with contextlib.suppress(OSError):
+            self._write('failure', f'nova-compute has failed with {words[:MOST_FAILURE_CHARS]}')
 
     def close(self) -> None:
         with contextlib.suppress(FileNotFoundError):

@@ -59,13 +59,15 @@ def require_answer(context: Any, host: str) -> None:
     baserpc.BaseAPI(rpcapi.RPC_TOPIC).client.prepare(server=host, timeout=PING_S).call(context, 'ping', arg='')
 
 
-def repeat(step: Callable[[Any], None], uuid: str, context: Any = None) -> None:
+def repeat(step: Callable[[Any], None], uuid: str, context: Any = None,
+           tell: Callable[[Exception], None] = lambda failure: None) -> None:
     """Tries until it succeeds. The first try has that context, if any. Later ones have Nova's, which never expires."""
     while True:
         try:
             return step(context or nova.context.get_admin_context())
-        except Exception:
+        except Exception as failure:
             LOG.exception('waves: cannot record the migration yet', instance_uuid=uuid)
+            tell(failure)
             context = None
             time.sleep(RETRY_S)
 
@@ -80,11 +82,11 @@ class Records:
         self._landed = landed
         self._to_boot = to_boot
 
-    def settle(self, request: Any) -> None:
-        """`request` is the context of the migration's request, unless a restart has lost it."""
+    def settle(self, request: Any, tell: Callable[[Exception], None]) -> None:
+        """`request` is the context of the migration's request, unless a restart has lost it. `tell` hears failures."""
         while self._manager.rt.pci_tracker is None:  # The last steps fail before Nova's first count of resources.
             time.sleep(0.1)
-        repeat(lambda context: self._try(context, context is not request), self._saved['uuid'], request)
+        repeat(lambda context: self._try(context, context is not request), self._saved['uuid'], request, tell)
 
     def _await_destination(self, context: Any, instance: Any) -> None:
         """It binds the ports first, since the guest's traffic must not wait."""

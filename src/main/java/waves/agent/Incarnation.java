@@ -288,17 +288,21 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
     BookedMoves able = machinery.hypervisor().capability(BookedMoves.class).orElse(null);
     if (able == null) {
       String failure = bookings.isEmpty() ? "" : "its agent does not drive libvirt";
-      loop.post((agent, nowS) -> agent.bookingsKept(Map.of(), failure, nowS));
+      loop.post((agent, nowS) -> agent.bookingsKept(Map.of(), Map.of(), failure, nowS));
       return;
     }
     Thread.startVirtualThread(() -> {
       try {
         Map<Long, OfferState> states = able.keep(bookings);
-        loop.post((agent, nowS) -> agent.bookingsKept(states, "", nowS));
+        Map<Long, String> ofDriver = new HashMap<>();
+        for (Booking booking : bookings) {
+          ofDriver.put(booking.getId(), able.failureOf(booking.getVm()));
+        }
+        loop.post((agent, nowS) -> agent.bookingsKept(states, ofDriver, "", nowS));
       } catch (IOException | RuntimeException e) {
         String failure =
             e.getClass() == IOException.class ? String.valueOf(e.getMessage()) : e.toString();
-        loop.post((agent, nowS) -> agent.bookingsKept(Map.of(), failure, nowS));
+        loop.post((agent, nowS) -> agent.bookingsKept(Map.of(), Map.of(), failure, nowS));
       }
     });
   }

@@ -531,8 +531,9 @@ final class SimulatedHost implements HostEffects, SimulatedProcess.Program {
 
   @Override
   public void keepBookings(List<Booking> bookings) {
-    query(
-        agent -> agent.bookingsKept(halls.controlPlane.keep(node.name, bookings), "", node.nowS()));
+    query(agent ->
+        agent.bookingsKept(
+            halls.controlPlane.keep(node.name, bookings), Map.of(), "", node.nowS()));
   }
 
   @Override

@@ -14,6 +14,9 @@ public interface BookedMoves extends Capability {
   /** Shows the driver these bookings and no others, and returns their states by their ids. */
   Map<Long, OfferState> keep(List<Booking> bookings) throws IOException;
 
+  /** Why the driver's last try at recording that VM's move failed, or empty. */
+  String failureOf(String vm) throws IOException;
+
   /**
    * Gives a booking's offer to an attempt, before its {@link Handshake}. The control plane cannot
    * withdraw it until it is given back.

@@ -364,6 +364,11 @@ final class LibvirtHost extends DrivenHost
   }
 
   @Override
+  public String failureOf(String vm) throws IOException {
+    return attachment.offers.of(vm).failure();
+  }
+
+  @Override
   public void take(String vm, long booking, long attempt) throws IOException {
     attachment.require();
     attachment.offers.of(vm).take(booking, attempt);

@@ -23,7 +23,8 @@ import waves.site.Json;
  * One VM's folder, which the agent shares with a control plane's driver.
  *
  * <p>The agent writes {@code booking}. The driver keeps {@code migration} until its records are
- * right, and then renames it to {@code closed}. Either may make {@code unwanted}.
+ * right, and then renames it to {@code closed}. Meanwhile {@code failure} says why its last try
+ * failed. Either may make {@code unwanted}.
  *
  * <p>The offer holds the definition that the control plane wants at the destination. Its name says
  * who has it. The driver makes its {@code draft} {@code open}, and rolls back only once it has
@@ -70,6 +71,11 @@ record Offer(Path folder) {
 
   boolean isUnderWay() {
     return has("migration");
+  }
+
+  /** Why the driver has yet to get its records right, or empty. */
+  String failure() throws IOException {
+    return isUnderWay() && has("failure") ? Files.readString(folder.resolve("failure")) : "";
   }
 
   void askBack() throws IOException {

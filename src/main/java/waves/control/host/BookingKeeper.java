@@ -48,7 +48,8 @@ final class BookingKeeper {
   }
 
   /** Returns what the leader must be told, if anything. */
-  @Nullable BookingReport kept(Map<Long, OfferState> states, String failure, double nowS) {
+  @Nullable BookingReport kept(
+      Map<Long, OfferState> states, Map<Long, String> ofDriver, String failure, double nowS) {
     List<Booking> kept = beingKept == null ? List.of() : beingKept.getBookingsList();
     beingKept = null;
     if (kept.isEmpty() && states.isEmpty() && failure.isEmpty()) {
@@ -62,7 +63,8 @@ final class BookingKeeper {
           .addBookingsBuilder()
           .setBooking(booking.getId())
           .setStage(booking.getStage())
-          .setState(states.getOrDefault(booking.getId(), OfferState.UNNOTED));
+          .setState(states.getOrDefault(booking.getId(), OfferState.UNNOTED))
+          .setFailure(ofDriver.getOrDefault(booking.getId(), ""));
     }
     return report.build();
   }

@@ -513,11 +513,13 @@ public final class HostAgent {
    * Answers {@link HostEffects#keepBookings}.
    *
    * @param states by booking. One that is left out has not been written
+   * @param ofDriver by booking, why the driver has failed to record its outcome
    * @param failure why they could not be written or read, or empty
    */
-  public void bookingsKept(Map<Long, OfferState> states, String failure, double nowS) {
+  public void bookingsKept(
+      Map<Long, OfferState> states, Map<Long, String> ofDriver, String failure, double nowS) {
     if (member != null) {
-      if (member.bookings().kept(states, failure, nowS) instanceof BookingReport report) {
+      if (member.bookings().kept(states, ofDriver, failure, nowS) instanceof BookingReport report) {
         member.reporter().tell(ToScheduler.newBuilder().setBookingReport(report).build());
       }
       advance(nowS);

@@ -13,11 +13,11 @@ class BookingKeeperTest {
   void anOfferThatTheLogForgotIsFollowedToItsEnd() {
     var keeper = new BookingKeeper(1, HostBookings.getDefaultInstance(), new Transcript(), 0);
     var _ = keeper.advance(0);
-    var _ = keeper.kept(Map.of(BookedMoves.FORGOTTEN, OfferState.CLOSING), "", 0);
+    var _ = keeper.kept(Map.of(BookedMoves.FORGOTTEN, OfferState.CLOSING), Map.of(), "", 0);
     assertThat(keeper.advance(0)).isLessThan(1);
 
     var _ = keeper.advance(1);
-    var _ = keeper.kept(Map.of(), "", 1);
+    var _ = keeper.kept(Map.of(), Map.of(), "", 1);
     assertThat(keeper.resting()).isTrue();
   }
 }

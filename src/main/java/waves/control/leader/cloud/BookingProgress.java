@@ -23,7 +23,7 @@ public final class BookingProgress {
   /** Why it is to be withdrawn as soon as no attempt holds it. */
   public @Nullable String withdrawal;
 
-  /** Why its source cannot write it, or empty. */
+  /** Why its source cannot write it or record its outcome, or empty. */
   public String sourceFailure = "";
 
   public boolean wasOffered;
@@ -60,7 +60,7 @@ public final class BookingProgress {
 
   public void hear(BookingReport.Kept report, String failure) {
     kept = report;
-    sourceFailure = failure;
+    sourceFailure = failure.isEmpty() ? report.getFailure() : failure;
   }
 
   /** Whether its source has reported it at its present stage. */

@@ -18,4 +18,14 @@ class BookingProgressTest {
 
     assertThat(progress.waitingFor()).contains("once no attempt holds it").doesNotContain("offer");
   }
+
+  @Test
+  void aLastStepThatKeepsFailingIsShownWithItsReason() {
+    Booking landed =
+        Booking.newBuilder().setId(1).setDestination("b").setStage(Booking.Stage.LANDED).build();
+    var progress = new BookingProgress(landed, false, 0);
+    progress.hear(BookingReport.Kept.newBuilder().setBooking(1).setFailure("no disk").build(), "");
+
+    assertThat(progress.waitingFor()).endsWith("record its move to b: no disk");
+  }
 }
