@@ -29,7 +29,9 @@ import waves.agent.storage.RealPath;
  * nothing. What cannot be read is a doubt about that one domain, and never an empty list.
  */
 final class DomainImages {
-  private static final String RAW = "raw";
+  /** The formats whose images can rest on another. */
+  private static final String LAYERED = "qcow2?|qed|vmdk|cow";
+
   private static final int MOST_REMEMBERED = 500;
 
   /** The agent's own short-lived domains, which name the files of the guest that they serve. */
@@ -179,7 +181,7 @@ final class DomainImages {
       List<Disk> chain = stated.stream().map(layer -> add(layer.file())).toList();
       FileReference last = stated.getLast();
       if (!last.endsItsChain()
-          && !last.format().equals(RAW)
+          && last.format().matches(LAYERED)
           && !followed.contains(chain.getLast().onlyRead())) {
         addBeneath(last.file(), chain.getLast(), last.format());
       }
@@ -209,8 +211,8 @@ final class DomainImages {
         image = lower.file();
         format = lower.format();
       }
-      if (!format.equals(RAW)
-          && hasUnreadHeader(image)
+      if (format.matches(LAYERED)
+          && hasUnreadHeader(image, format)
           && ImageHeaders.backingOf(image.name(), format).orElse(null)
               instanceof StoredDrive.Image lower
           && disks.add(lower.file())) {
@@ -218,15 +220,18 @@ final class DomainImages {
       }
     }
 
-    /** An image that does not exist rests on nothing. */
-    private static boolean hasUnreadHeader(Disk image) throws IOException {
+    /**
+     * An image that does not exist rests on nothing, and nor does a qcow2 file that has no header.
+     */
+    private static boolean hasUnreadHeader(Disk image, String format) throws IOException {
       if (!image.hasPath() || !image.name().startsWith("/")) {
         return false;
       }
       Path path = RealPath.parse(image.name());
       try {
-        return !Files.notExists(path)
-            && !(Files.isRegularFile(path) && Qcow2Header.read(path).isPresent());
+        return Files.isRegularFile(path)
+            ? Qcow2Header.read(path).isEmpty() && !format.startsWith("qcow")
+            : !Files.notExists(path);
       } catch (AccessDeniedException closed) {
         throw new IOException(
             "the agent may not read %s. Give it CAP_DAC_READ_SEARCH".formatted(path), closed);

@@ -140,6 +140,11 @@ class LibvirtImagesIT {
   void noImageIsFreeWhileAHeaderCannotBeRead() throws IOException {
     Path damaged = Files.writeString(store.resolve(vm), "no header");
     define(fileDisk("qcow2", damaged));
+    assertThat(useOfBase().getVerdict())
+        .as("if the agent itself sees no header")
+        .isEqualTo(Verdict.FREE);
+    virsh("undefine", vm);
+    define(fileDisk("qed", damaged));
     ImageUse use = useOfBase();
     virsh("undefine", vm);
     assertThat(use.getVerdict()).isEqualTo(Verdict.UNKNOWN);

@@ -390,6 +390,11 @@ public final class AgentRegistry {
           .filter(one -> one.sent.getShutOffGuestsCount() > 0)
           .forEach(toSweep::add);
     }
+    if (entry.getCommand().hasResolveHostOff()) {
+      sharedDisks.declaredOff(entry.getCommand().getResolveHostOff()).stream()
+          .map(this::session)
+          .forEach(this::check);
+    }
     if (entry.getCommand().hasSurvey()) {
       relistAll();
     } else if (entry.getCommand().getEvacuate().hasInventory()) {

@@ -32,7 +32,8 @@ import waves.control.proto.OpenFile;
  *       that only reads the disk is enough.
  * </ul>
  *
- * <p>It goes by the hosts' last listings, of any release. A host that falls silent keeps its say.
+ * <p>It goes by the hosts' last listings, of any release. A host that falls silent keeps its say,
+ * until it is declared off.
  */
 final class SharedDisks {
   /**
@@ -64,6 +65,17 @@ final class SharedDisks {
     Set<Use> now = new HashSet<>();
     listing.getGuestsList().forEach(guest -> addUses(host, guest, now));
     listing.getShutOffGuestsList().forEach(guest -> addUses(host, guest, now));
+    return replace(host, now);
+  }
+
+  /**
+   * Nobody can take a disk from that host's guests any more. The result is as of {@link #listed}.
+   */
+  Set<String> declaredOff(String host) {
+    return replace(host, Set.of());
+  }
+
+  private Set<String> replace(String host, Set<Use> now) {
     Set<String> others = new TreeSet<>();
     for (Use use : Sets.symmetricDifference(byHost.getOrDefault(host, Set.of()), now)) {
       SetMultimap<Key, User> users = use.writes ? writers : readers;

@@ -44,6 +44,16 @@ final class SharedDisksTest {
   }
 
   @Test
+  void aHostKeepsItsSayUntilItIsDeclaredOff() {
+    shutOffOnA2(guest("rescue", disk("nfs", "/mnt/data")));
+    Listing.Builder a1 = listing().addGuests(guest("prod", disk("nfs", "/mnt/data")));
+    assertThat(disks.listed("a2", Listing.getDefaultInstance())).isEmpty();
+    assertThat(obstacleOnA1(a1)).isNotEmpty();
+    assertThat(disks.declaredOff("a2")).containsExactly("a1");
+    assertThat(obstacleOnA1(a1)).isEmpty();
+  }
+
+  @Test
   void twoNamesOfOneLocalFileAreOneDisk() {
     assertThat(
             obstacleOnA1(
