@@ -30,6 +30,10 @@ Four things make that enough:
   file's stamp. A change then has the copy checked by hashes, by the rule that already held for a replaced file.
 - **A reference count that no table explains makes the agent read every table.** A block job or copy-on-read fills clusters and sets no bit. To miss them would only leak them, since the guest reads the same either way, but `qemu-img check` would complain.
 
+A model-run review found a hole in the first version. A snapshot may come and go between two looks, so that the stamp is the same again. The table of snapshots then moves away and back, and the first pass could
+read its cluster while it was free. The copy lost its snapshots' records in `Qcow2ChangesIT`. That table is now among the agent's copies. The review also saw that a cluster which one entry had once explained stayed explained for good.
+No harm could be shown from that, because a snapshot's own tables are never explained. An entry now explains only one change of a count all the same.
+
 QEMU refuses to load a snapshot into a node that has a bitmap, so the new place of the bitmaps looked like a danger to `virsh snapshot-revert`, which starts a new QEMU and then loads. It is none, because libvirt holds
 monitor commands back until the revert has ended. 25 reverts passed while a loop added a bitmap without pause, and 25 more during a real seed.
 

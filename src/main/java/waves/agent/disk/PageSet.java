@@ -56,6 +56,16 @@ final class PageSet {
     chunks.values().removeIf(BitSet::isEmpty);
   }
 
+  /** The pages that both have. */
+  PageSet within(PageSet other) {
+    var both = new PageSet();
+    both.addAll(this);
+    both.chunks.forEach(
+        (start, pages) -> pages.and(other.chunks.getOrDefault(start, new BitSet())));
+    both.chunks.values().removeIf(BitSet::isEmpty);
+    return both;
+  }
+
   boolean isEmpty() {
     return chunks.isEmpty();
   }

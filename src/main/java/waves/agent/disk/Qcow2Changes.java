@@ -33,7 +33,10 @@ final class Qcow2Changes implements Closeable {
   private long[] secondLevel = {};
   private long[] refcountBlocks = {};
 
-  /** The clusters that an entry has come to lead to or has left, and those of moved tables. */
+  /**
+   * The clusters that an entry has come to lead to or has left, and those of moved tables. Each
+   * explains one change of its reference count, which may reach the file much later.
+   */
   private final PageSet explained = new PageSet();
 
   /** The clusters whose reference count has changed for no reason that the tables have shown. */
@@ -66,8 +69,7 @@ final class Qcow2Changes implements Closeable {
     PageSet overdue = new PageSet();
     overdue.addAll(unexplained);
     new Scan(image, changed).run(writes, sizeBytes, false);
-    overdue.removeAll(explained);
-    if (!(rests ? unexplained : overdue).isEmpty()) {
+    if (!(rests ? unexplained : overdue.within(unexplained)).isEmpty()) {
       new Scan(image, changed).run(Writes.NONE, 0, true);
       unexplained = new PageSet();
     }
@@ -123,6 +125,7 @@ final class Qcow2Changes implements Closeable {
         }
       }
       layout.readExtensions();
+      var _ = layout.snapshots(); // It may move away and back between two looks at the outline.
       long[] counts = layout.refcountBlocks();
       for (int i = 0; i < counts.length; i++) {
         if (counts[i] != 0) {
@@ -133,8 +136,12 @@ final class Qcow2Changes implements Closeable {
       secondLevel = level;
       refcountBlocks = counts;
       changed.addAll(update.differing);
-      explained.addAll(update.cameOrWent);
-      unexplained.removeAll(explained);
+      if (!isFirst) {
+        explained.addAll(update.cameOrWent);
+      }
+      PageSet settled = unexplained.within(explained);
+      unexplained.removeAll(settled);
+      explained.removeAll(settled);
     }
 
     private ByteBuffer tableAt(long offset) throws IOException {

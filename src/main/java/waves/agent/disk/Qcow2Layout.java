@@ -4,8 +4,6 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Set;
 import waves.agent.disk.Nbd.Extent;
 
@@ -157,30 +155,25 @@ final class Qcow2Layout {
     Hasher hasher = Hashing.sha256().newHasher();
     hasher.putLong(header.getLong(SIZE_AT)).putInt(clusterBits).putInt(refcountBits());
     hasher.putBytes(table(header.getLong(NAME_OFFSET_AT), unsigned(header, NAME_LENGTH_AT)));
-    for (ByteBuffer snapshot : snapshots()) {
-      hasher.putBytes(snapshot);
-    }
+    hasher.putBytes(snapshots());
     return hasher.putLong(header.getLong(SNAPSHOTS_OFFSET_AT)).hash().asLong();
   }
 
-  /** The fixed fields of each. They have its time to the nanosecond, and where its tables lie. */
-  private List<ByteBuffer> snapshots() throws IOException {
-    List<ByteBuffer> all = new ArrayList<>();
-    long at = header.getLong(SNAPSHOTS_OFFSET_AT);
-    while (at > 0 && all.size() < Math.min(MOST_SNAPSHOTS, unsigned(header, SNAPSHOTS_AT))) {
-      ByteBuffer fields = table(at, SNAPSHOT_FIELDS_BYTES);
-      all.add(fields);
+  /**
+   * The table of snapshots. It has the time of each to the nanosecond, and where its tables lie.
+   */
+  ByteBuffer snapshots() throws IOException {
+    long start = header.getLong(SNAPSHOTS_OFFSET_AT);
+    long bytes = 0;
+    for (long left = Math.min(MOST_SNAPSHOTS, unsigned(header, SNAPSHOTS_AT)); left > 0; left--) {
+      ByteBuffer fields = table(start + bytes, SNAPSHOT_FIELDS_BYTES);
       if (!fields.hasRemaining()) {
         break;
       }
-      at +=
-          padded(
-              SNAPSHOT_FIELDS_BYTES
-                  + unsigned(fields, 36)
-                  + fields.getChar(12)
-                  + fields.getChar(14));
+      int namesBytes = fields.getChar(12) + fields.getChar(14);
+      bytes += padded(SNAPSHOT_FIELDS_BYTES + unsigned(fields, 36) + namesBytes);
     }
-    return all;
+    return table(start, bytes);
   }
 
   private long[] offsets(long offset, long bytes) throws IOException {
