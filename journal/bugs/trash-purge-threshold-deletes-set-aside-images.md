@@ -15,4 +15,9 @@
 
 **Cost.** Such a purge ends with an error that names groups. A restored image's group must be removed before `rbd rm` takes the image. Images that an earlier release has set aside are in no group.
 
-**Test.** `RbdMovesIT.aSparseImageSendsOnlyItsDataAndGoesToTheTrash`.
+**A bug of the fix.** A model-run test then found that the `rbd` of Ceph 20.2.4 refuses to put a member of a group in the trash, so no move settled. That of 18.2.7 does not refuse.
+On that refusal the agent now removes the group, and moves the image without it.
+
+**Left.** Under such a client, a purge with a threshold still removes the image. The snapshot is the thing to try next there.
+
+**Tests.** `RbdMovesIT.aSparseImageSendsOnlyItsDataAndGoesToTheTrash` and `RbdPoolTest`.

@@ -265,7 +265,7 @@ public record RbdPool(PoolSettings settings, Keys keys) {
     ignoring(EEXIST, () -> rados("create", TRASH));
   }
 
-  private interface Command {
+  interface Command {
     void run() throws IOException;
   }
 
@@ -280,12 +280,30 @@ public record RbdPool(PoolSettings settings, Keys keys) {
   }
 
   /**
-   * For an image that is about to go to the trash, where {@code rbd trash purge --threshold} would
-   * remove it whatever its expiry. An image that is in some group already needs no other.
+   * As {@link #moveToTrash}, but the image first joins a group, unless it is in one. {@code rbd
+   * trash purge --threshold} would otherwise remove it, whatever its expiry.
    */
-  public void protect(String image, String id) throws IOException {
+  public void keepInTrash(String image, String id, long mark) throws IOException {
     ignoring(EEXIST, () -> run(LIMIT, "group create", spec(GROUP + id)));
     ignoring(EEXIST, () -> run(LIMIT, "group image add", spec(GROUP + id), spec(image)));
+    outsideGroupIfNeedBe(() -> moveToTrash(image, mark), () -> removeGroup(id));
+  }
+
+  /** The {@code rbd} of Ceph 20 puts no member of a group in the trash. That of Ceph 18 does. */
+  static void outsideGroupIfNeedBe(Command move, Command removeGroup) throws IOException {
+    try {
+      move.run();
+    } catch (IOException failure) {
+      if (!String.valueOf(failure.getMessage()).contains("belongs to a group")) {
+        throw failure;
+      }
+      removeGroup.run();
+      move.run();
+    }
+  }
+
+  private void removeGroup(String id) throws IOException {
+    ignoring(ENOENT, () -> run(LIMIT, "group rm", spec(GROUP + id)));
   }
 
   /** Like {@link #clone} and {@link #rename}, it never replaces an image. */
@@ -327,7 +345,7 @@ public record RbdPool(PoolSettings settings, Keys keys) {
 
   /** Ceph refuses this for an image that has a watcher or a snapshot, or is in another's group. */
   public void removeFromTrash(String id) throws IOException {
-    ignoring(ENOENT, () -> run(LIMIT, "group rm", spec(GROUP + id)));
+    removeGroup(id);
     run(LONG_LIMIT, "trash rm --no-progress --force", spec(id));
   }
 

@@ -498,9 +498,8 @@ final class RbdImages implements ServedImages {
   @Override
   public void setAside(String image, String aside) throws IOException {
     long mark = TrashEntry.markFor(seedPrefix + aside);
-    pool.protect(nameOf(image), trashId(aside));
     note(aside, new Note("", mark));
-    pool.moveToTrash(nameOf(image), mark);
+    pool.keepInTrash(nameOf(image), trashId(aside), mark);
   }
 
   @Override
