@@ -16,6 +16,7 @@ symptom. The folder [runs/](runs) has the [records of runs](#records-of-runs).
 | [decided-rows](decided-rows.md) | Why the log holds the rows that were decided, and not commands |
 | [replay](replay.md) | What replaying a log entry may do |
 | [released-formats](released-formats.md) | How the logs of earlier releases are opened |
+| [format-7](format-7.md) | How format 7 reads format 6, and how that is held to its release |
 | [attempt-lifetime](attempt-lifetime.md) | How long an attempt stays in the ledger |
 | [drains](drains.md) | How drains of hosts were added beside the evacuation |
 | [requests](requests.md) | What may change a request |
@@ -53,12 +54,14 @@ symptom. The folder [runs/](runs) has the [records of runs](#records-of-runs).
 | [paused-guests](paused-guests.md) | How a paused or sleeping guest moves |
 | [shut-off-vms](shut-off-vms.md) | How shut-off VMs move |
 | [shut-off-guests-on-hosts](shut-off-guests-on-hosts.md) | What the two hosts do to move a shut-off or saved guest |
+| [launch-block](launch-block.md) | How a leaving guest is kept from starting at its source, whatever its definition says |
 
 ## How is downtime kept short?
 
 | entry | subject |
 | --- | --- |
 | [turns](turns.md) | When a guest is not stopped |
+| [preparing-the-stop](preparing-the-stop.md) | Why `checks/ceph` failed now and then, and the notice that a source gets before the order to stop |
 | [large-switchovers](large-switchovers.md) | How a large group switches over within its downtime limit |
 | [admission-window](admission-window.md) | How many migrations may be open at once |
 | [agent-priority](agent-priority.md) | Which CPU priority the agent needs on a busy host |
@@ -74,6 +77,8 @@ symptom. The folder [runs/](runs) has the [records of runs](#records-of-runs).
 | [evidence-for-safe](evidence-for-safe.md) | Which evidence the verdict "safe" rests on |
 | [fresh-evidence](fresh-evidence.md) | Why every host must just have reported before storage counts as unused |
 | [program-runs](program-runs.md) | How the runs of a drain's `--when-empty` program are tracked |
+| [leftover-definitions](leftover-definitions.md) | When a second definition of a VM counts for nothing |
+| [idle-servers](idle-servers.md) | Who says that a Nova server at rest occupies its host |
 
 ## What is the operator told?
 
@@ -170,6 +175,11 @@ symptom. The folder [runs/](runs) has the [records of runs](#records-of-runs).
 | [kinds-of-storage](kinds-of-storage.md) | One interface for files, RBD pools and block devices |
 | [ceph-moves](ceph-moves.md) | Moves between Ceph clusters |
 | [belongings](belongings.md) | How a guest's other files and records, such as ISOs and snapshots, move |
+| [proved-kinds](proved-kinds.md) | One table of what survives each way of copying, and what is withheld from older agents |
+| [tracking-qcow2-files](tracking-qcow2-files.md) | How a running guest's qcow2 file is followed without a bitmap that can crash QEMU |
+| [current-copies](current-copies.md) | When a shut-off guest's seed is trusted, and when it is compared by hashes |
+| [ceph-leads](ceph-leads.md) | What the trials of suspected losses on Ceph showed |
+| [generated-halls](generated-halls.md) | How combinations of disks, snapshots and owners' acts are drawn from a seed, and the bugs that this shows |
 
 ## How are hypervisors and clouds driven?
 
