@@ -175,6 +175,7 @@ symptom. The folder [runs/](runs) has the [records of runs](#records-of-runs).
 | [kinds-of-storage](kinds-of-storage.md) | One interface for files, RBD pools and block devices |
 | [ceph-moves](ceph-moves.md) | Moves between Ceph clusters |
 | [belongings](belongings.md) | How a guest's other files and records, such as ISOs and snapshots, move |
+| [who-needs-an-image](who-needs-an-image.md) | How an image is judged used, free or unknown before it is set aside or deleted |
 | [proved-kinds](proved-kinds.md) | One table of what survives each way of copying, and what is withheld from older agents |
 | [tracking-qcow2-files](tracking-qcow2-files.md) | How a running guest's qcow2 file is followed without a bitmap that can crash QEMU |
 | [current-copies](current-copies.md) | When a shut-off guest's seed is trusted, and when it is compared by hashes |
