@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.KnownBug;
 import waves.control.proto.ToScheduler;
 import waves.site.Power;
 
@@ -15,11 +17,25 @@ class LongComparisonTest {
   private static final double COMPARED_AT_S = 400;
   private static final long REPAIRED_BYTES = 30 << 20;
 
+  private final List<Double> stopsAtS = new ArrayList<>();
+  private final List<String> senders = new ArrayList<>();
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void nobodyInItsGroupIsStoppedOrGivenUpMeanwhile(int members) {
-    List<Double> stopsAtS = new ArrayList<>();
-    List<String> senders = new ArrayList<>();
+    var _ = evacuate(members).pass(COMPARED_AT_S + 30);
+    assertThat(stopsAtS).hasSize(members).allMatch(atS -> atS >= COMPARED_AT_S);
+    assertThat(senders).doesNotHaveDuplicates();
+  }
+
+  @Test
+  @KnownBug(value = "comparison-of-a-device-is-not-planned", failsWith = "that copy meanwhile")
+  void aRunningMateIsNotCopiedUntilTheComparisonNearsItsEnd() {
+    var _ = evacuate(2).pass(60);
+    assertThat(senders).as("the hosts that copy meanwhile").containsOnly("a0");
+  }
+
+  private Drill evacuate(int members) {
     var drill = new AtomicReference<Drill>();
     Parts parts =
         Spoilt.agents(host ->
@@ -44,12 +60,11 @@ class LongComparisonTest {
                 members,
                 vm ->
                     Drill.inGroup(vm)
+                        .withMemory(400 << 20)
                         .withPower(vm.name().equals("vm0") ? Power.SHUT_OFF : vm.power())),
             parts);
     drill.set(hall);
-    var _ = hall.evacuate().pass(COMPARED_AT_S + 30);
-    assertThat(stopsAtS).hasSize(members).allMatch(atS -> atS >= COMPARED_AT_S);
-    assertThat(senders).doesNotHaveDuplicates();
+    return hall.evacuate();
   }
 
   private static ToScheduler comparing(ToScheduler sent) {

@@ -103,6 +103,11 @@ public interface AttemptView {
   /** Whether it is fit to stop, and waits for other switchovers or for a slow log. */
   boolean deferred();
 
+  /** Whether its VM is shut off, and cannot stop until its disks have been compared by hashes. */
+  default boolean comparing() {
+    return false;
+  }
+
   /** What the dispatcher last asked for. */
   Pace pace();
 }

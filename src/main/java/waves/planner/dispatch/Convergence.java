@@ -1,7 +1,10 @@
 package waves.planner.dispatch;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import waves.planner.api.AttemptView;
 import waves.planner.api.AttemptView.Stage;
 import waves.planner.api.ClusterView;
 import waves.planner.cost.CostModel;
@@ -118,6 +121,9 @@ final class Convergence {
   private final Sampler sampler;
   private final Bandwidth bandwidth;
   private final Headway headway = new Headway();
+
+  /** By attempt, what it had sent when a mate's disks were last being compared. */
+  private final Map<Long, Double> excusedBytes = new HashMap<>();
 
   private double judgedAtS = Double.NEGATIVE_INFINITY;
   private double judgedBytesPerS;
@@ -302,12 +308,32 @@ final class Convergence {
     return null;
   }
 
-  /** A shut-off VM has next to no memory, and sends nothing twice. */
+  /**
+   * A shut-off VM has next to no memory, and sends nothing twice. What the others send while its
+   * disks are compared does not count, or a long comparison would begin again for ever.
+   */
   private boolean isOverdrawn() {
+    if (awaitsComparison()) {
+      for (Migration each : group.members()) {
+        if (each.move() instanceof AttemptView move) {
+          excusedBytes.put(move.attempt(), each.sent().bytes());
+        }
+      }
+    }
     double memory = memoryBytes();
     return group.members().stream()
         .filter(each -> !each.vm().isShutOff())
-        .anyMatch(each -> each.sent().bytes() > MOST_COPIES * each.vm().memoryBytes() + memory);
+        .anyMatch(each -> countedBytes(each) > MOST_COPIES * each.vm().memoryBytes() + memory);
+  }
+
+  private double countedBytes(Migration member) {
+    return member.move() instanceof AttemptView move
+        ? member.sent().bytes() - excusedBytes.getOrDefault(move.attempt(), 0.0)
+        : 0;
+  }
+
+  private boolean awaitsComparison() {
+    return group.members().stream().map(Migration::move).anyMatch(m -> m != null && m.comparing());
   }
 
   private double memoryBytes() {
@@ -328,6 +354,7 @@ final class Convergence {
     Phase phase = group.schedule().phase();
     boolean deferred =
         group.first().awaitsWindow()
+            || awaitsComparison()
             || group.members().stream()
                 .map(Migration::move)
                 .anyMatch(m -> m != null && m.deferred());

@@ -443,6 +443,11 @@ public final class LeaderAttempt implements AttemptView {
   }
 
   @Override
+  public boolean comparing() {
+    return reports.progress().getComparing();
+  }
+
+  @Override
   public Pace pace() {
     return pace;
   }
