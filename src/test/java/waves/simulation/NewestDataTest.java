@@ -110,11 +110,13 @@ class NewestDataTest {
       case 4 -> powerOff(host);
       case 5 -> withAny(copy -> isShutOff(copy) && random.nextBoolean(), this::leave);
       case 6, 7 -> {
-        history.add("the agent of %s is away for four steps".formatted(host.name()));
-        drill.fault(Fault.Action.KILL, host.name(), 10);
+        Fault.Action fault = any(List.of(Fault.Action.KILL, Fault.Action.PAUSE, Fault.Action.CUT));
+        history.add("the agent of %s is away for four steps: %s".formatted(host.name(), fault));
+        drill.fault(fault, host.name(), 12);
         for (int i = 0; i < 4; i++) {
           actAsOwner(host);
         }
+        drill.pass(8);
       }
       default -> actAsOwner(host);
     }

@@ -93,6 +93,23 @@ class StayingDefinitionsTest {
     assertThat(safeRacks()).contains("r0");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLeftoverMayHaveRunWhileItsHostWasSilent(boolean vmsHostIsSilentToo) {
+    hypervisor("b0").boot(VM, LOCAL);
+    define("a0", LOCAL);
+    survey();
+    assertThat(evacuate()).contains("r0");
+    if (vmsHostIsSilentToo) {
+      drill.fault(Fault.Action.CUT, "b0", 600).pass(10);
+    }
+    turn("b0", Power.SHUT_OFF);
+
+    drill.fault(Fault.Action.PAUSE, "a0", 20).pass(40);
+
+    assertThat(safeRacks()).doesNotContain("r0");
+  }
+
   @Test
   void aDefinitionThatHasRunAsAStrayIsNoLeftover() {
     hypervisor("b0").boot(VM, LOCAL);

@@ -82,6 +82,13 @@ record HostEntries(Ledger ledger, AttemptEntries moves, Presences presences) {
     }
   }
 
+  /** Until the host lists its guests again, any of them may have been started or stopped. */
+  void fellSilent(String host) {
+    if (ledger.agent(host).getIncarnation() > 0) {
+      ledger.putAgent(ledger.agent(host).toBuilder().setUnwatched(true).build());
+    }
+  }
+
   /** A host that files drop still stands where it stood. */
   void noteDropped(String name, Difference change) {
     AgentState agent = ledger.agent(name);

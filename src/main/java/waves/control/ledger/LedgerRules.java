@@ -112,6 +112,7 @@ final class LedgerRules {
           ledger.history().add(entry.getUsage(), !fleet.hostDrains().wholeHalls().isEmpty());
       case FINDINGS -> {
         told.ofFindings(entry.getFindings());
+        entry.getFindings().getSilentList().forEach(hosts::fellSilent);
         new DrainCommands(ledger, epochMs).noteEmptied(entry.getFindings().getEmptiedList());
       }
       case BODY_NOT_SET -> throw new IllegalStateException("a log entry of an unknown kind");

@@ -111,9 +111,14 @@ public record ShutOffDefinitions(Ledger ledger) {
     // Data of its own is older only if the VM has run, or left, while this agent saw it lie idle.
     return Namesakes.isSame(vm, guest)
         && !guest.getSaved()
-        && (!vm.shutOff()
+        && (isSeenToRun(vm)
             || (logged.explains(name) && !logged.unwatched())
             || !hasDataOfItsOwn(guest, vm));
+  }
+
+  /** The row of a host that is silent, or has just restarted, says only that the VM used to run. */
+  private boolean isSeenToRun(VmState vm) {
+    return !vm.shutOff() && !vm.unwatched() && !ledger.agent(vm.host().name()).getUnwatched();
   }
 
   /** Whether the VM is known to be on the host that its row names. */

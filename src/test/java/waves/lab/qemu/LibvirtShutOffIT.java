@@ -47,6 +47,7 @@ import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.GuestRefusedException;
+import waves.agent.hypervisor.HostStorage;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorDriver;
 import waves.agent.hypervisor.LateEdits;
@@ -479,6 +480,15 @@ final class LibvirtShutOffIT {
     assertThat(virsh("b", "domstate", vm)).contains("paused");
     assertThat(virsh("b", "dumpxml", "--inactive", vm)).doesNotContain("romsize");
     virsh("b", "destroy", vm);
+  }
+
+  @Test
+  void aSavedGuestUsesTheDisksOfItsSavedImageThatItsStoredDefinitionLacks() throws IOException {
+    save("");
+    virsh("a", "detach-disk", vm, "vda", "--config");
+
+    assertThat(hostA.capability(HostStorage.class).orElseThrow().opened(vm).disks())
+        .anyMatch(disk -> disk.name().endsWith(vm + ".img"));
   }
 
   @Test

@@ -97,9 +97,9 @@ public final class Announcer {
     Outlook outlook = dispatcher.outlook(nowS);
     findBlocks(findings, blocked(outlook), nowS);
     dueAtS = isFull(findings) ? nowS : nowS + EVERY_S;
-    findings.addAllEvents(troubles.news(outlook, nowS));
+    findings.addAllEvents(troubles.news(outlook, nowS)).addAllSilent(troubles.newlyUnwatched());
     // The ledger learns the time only from an entry, and an idle cluster writes none.
-    if (findings.getEventsCount() > 0
+    if (findings.getEventsCount() + findings.getSilentCount() > 0
         || ledger.fleet().hasSpentWait(epochMs)
         || !ledger.fleet().hostDrains().dueToStart(epochMs).isEmpty()) {
       submitted = true;

@@ -14,6 +14,7 @@ import waves.control.leader.agents.AgentRegistry;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.history.EventHistory;
 import waves.control.ledger.rows.VmState;
+import waves.control.proto.AgentState;
 import waves.control.proto.EventRecord;
 import waves.control.proto.EventRecord.Kind;
 import waves.control.proto.EventRecord.Trouble;
@@ -71,6 +72,24 @@ final class TroubleWatch {
       }
     }
     return news.subList(0, Math.min(MOST_EVENTS, news.size()));
+  }
+
+  /**
+   * The silent hosts whose guests the log still takes for watched, as of the last {@link #news}.
+   * That has no patience, since an owner can start and stop a guest in seconds.
+   */
+  List<String> newlyUnwatched() {
+    return silent.stream()
+        .filter(host -> !registry.awaits(host))
+        .filter(host -> {
+          AgentState agent = ledger.agent(host);
+          return agent.getIncarnation() > 0
+              && !agent.getUnwatched()
+              && (agent.getShutOffCount() + agent.getLeftoversCount() > 0
+                  || !ledger.fleet().residents(host).isEmpty());
+        })
+        .limit(MOST_EVENTS)
+        .toList();
   }
 
   /** Whether this leader would know of such a trouble by now, if it had not ended. */
