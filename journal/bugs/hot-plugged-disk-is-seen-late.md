@@ -16,4 +16,6 @@ above 2,000 occupied hosts. No read can cover a silent host, or the moment after
 **Test.** `DiskServersTest`, and `ServedDisksTest.aDiskThatWasJustPluggedIn…`. `noHostIsFirstCalledEmpty…` and the next cover drains.
 
 **Fixed since** for stores and for hosts that accept disk connections, by [fresh evidence from every host](../fresh-evidence.md), with moves open and at any size (`ServedDisksTest.andForStatus`).
-A host that shows no sign of being a disk server is still covered only by `waves racks` and by drains.
+Any other host now lists who is connected to its servers, and counts as a disk server while that is a host of the fleet (`ServedDisksTest.aHostThatASilentHostIsConnectedTo…`).
+The third option above was rejected for shares, but their servers have a usual port. Counting every client would take in monitoring, and so every host.
+The cost is that a silent host holds up the drain of a host that other hosts are connected to, such as one that runs a scheduler.

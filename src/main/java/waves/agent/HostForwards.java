@@ -6,6 +6,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +25,9 @@ final class HostForwards {
 
   /** The whole listing must fit in one frame. */
   private static final int MOST_BYTES = Connection.MAX_FRAME_BYTES / 2;
+
+  /** A host with more clients is taken for a disk server, so that it need not list them. */
+  private static final int MOST_CLIENTS = 100;
 
   /** It may wait for ever. */
   interface Finder {
@@ -73,9 +77,11 @@ final class HostForwards {
       Listing.Builder next = Listing.newBuilder();
       HostServers servers = finder.ownServers();
       servers.forwards().forEach((at, to) -> next.addForwardsBuilder().setAt(at).setTo(to));
+      boolean acceptsDisks = servers.acceptsDisks() || servers.clients().size() > MOST_CLIENTS;
       next.getOwnServersBuilder()
           .addAllTraced(servers.traced())
-          .setAcceptsDisks(servers.acceptsDisks());
+          .setAcceptsDisks(acceptsDisks)
+          .addAllClients(acceptsDisks ? Set.of() : servers.clients());
       Listing all = next.build();
       found = all.getSerializedSize() <= MOST_BYTES ? all : UNKNOWN;
     } catch (IOException e) {

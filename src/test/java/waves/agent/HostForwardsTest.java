@@ -39,7 +39,7 @@ class HostForwardsTest {
       storageIsBack.join();
     }
     return new HostServers(
-        ImmutableSetMultimap.of("10.0.0.1#7000", server), Set.of("10.0.0.1#7000"), true);
+        ImmutableSetMultimap.of("10.0.0.1#7000", server), Set.of("10.0.0.1#7000"), true, Set.of());
   }
 
   @AfterEach

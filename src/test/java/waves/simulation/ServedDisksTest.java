@@ -292,6 +292,23 @@ class ServedDisksTest {
         .contains("cannot see what is behind the disk servers");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"b1", "a workstation"})
+  void aHostThatASilentHostIsConnectedToMayServeItsFirstDisk(String client) {
+    Drill drill =
+        listing((host, listing) -> {
+          listing.addServesAt(host);
+          if (host.equals("a2")) {
+            listing.getOwnServersBuilder().addClients(client);
+          }
+        });
+    drill.survey(Drill.hall(2).site());
+    drill.fault(Fault.Action.KILL, "b1", 600).fault(Fault.Action.KILL, Fault.Kind.LEADER, 3);
+
+    assertThat(after(drill.pass(20), AskDrain.newBuilder().addHosts("a2")).hostsAt(Stage.EMPTY))
+        .hasSize(client.equals("b1") ? 0 : 1);
+  }
+
   @Test
   void aSilentHostHoldsUpOnlyTheDrainOfAHostThatAcceptsDisks() {
     for (String accepting : List.of("a2", "a1")) {

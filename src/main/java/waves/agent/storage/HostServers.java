@@ -9,6 +9,10 @@ import java.util.Set;
  * @param forwards by the endpoint of each server that has a client, the others that it depends on
  * @param traced the endpoints of all servers that have a client, whether or not they forward
  * @param acceptsDisks a disk server runs here, with or without clients
+ * @param clients the addresses of the machines that are connected to any of the servers
  */
 public record HostServers(
-    SetMultimap<String, String> forwards, Set<String> traced, boolean acceptsDisks) {}
+    SetMultimap<String, String> forwards,
+    Set<String> traced,
+    boolean acceptsDisks,
+    Set<String> clients) {}

@@ -2,6 +2,7 @@ package waves.agent.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Scanner;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
@@ -146,6 +148,17 @@ final class Proxies {
         .distinct()
         .filter(server -> !isPrivate(server))
         .toList();
+  }
+
+  /** The addresses of the other machines that are connected to these {@link #served} servers. */
+  Set<String> clientsOf(List<String> servers) {
+    Set<String> fronts = Set.copyOf(servers);
+    return sockets.stream()
+        .filter(one -> one.tcp && !one.listens && fronts.contains(one.number))
+        .flatMap(one -> Machine.resolve(one.far).stream())
+        .map(Machine::text)
+        .filter(address -> !ownAddresses.contains(address))
+        .collect(toCollection(TreeSet::new));
   }
 
   /** Whether other machines could dial one of these ports. */

@@ -194,7 +194,8 @@ public final class Volumes {
     Set<String> traced = new TreeSet<>();
     Proxies proxies = Proxies.ofThisHost(machines.get().addresses());
     SetMultimap<String, String> forwards = TreeMultimap.create();
-    for (String server : proxies.served(ProcessHandle.current().pid(), Proxies.clientPorts())) {
+    List<String> served = proxies.served(ProcessHandle.current().pid(), Proxies.clientPorts());
+    for (String server : served) {
       List<String> fronts = endpointsOf(server, true);
       Set<String> onward = new HashSet<>();
       try {
@@ -218,7 +219,8 @@ public final class Volumes {
         forwards,
         traced,
         proxies.listensAtAny(USUAL_PORTS)
-            || new KernelProcesses(root.resolve("proc")).runsDiskServer());
+            || new KernelProcesses(root.resolve("proc")).runsDiskServer(),
+        proxies.clientsOf(served));
   }
 
   /** A server may export an image that it has from another machine. */

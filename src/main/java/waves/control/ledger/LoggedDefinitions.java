@@ -14,7 +14,8 @@ import waves.control.proto.Guest;
  * @param staying those of them that were not their VMs' rows either
  * @param outdated those whose VMs have been proved to be on other hosts
  * @param ranAsStrays the guests that have run there while the ledger had their VMs elsewhere
- * @param unwatched the host's agent has restarted or been silent since, so any of them may have run unseen
+ * @param unwatched the host's agent has restarted or been silent since, so any of them may have run
+ *     unseen
  */
 record LoggedDefinitions(
     Set<String> counted,

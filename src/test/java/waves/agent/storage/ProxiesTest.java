@@ -180,6 +180,7 @@ class ProxiesTest implements OpenFiles {
 
     assertThat(proxies.served(9, USUAL)).containsExactly("10.0.0.1:10809");
     assertThat(proxies.served(3, USUAL)).isEmpty();
+    assertThat(proxies.clientsOf(proxies.served(9, USUAL))).containsExactly("10.0.0.2");
   }
 
   /** A proxy with no listener, which has one client. */

@@ -243,6 +243,11 @@ public final class DiskDependents {
         Suppliers.memoize(() -> unplacedServer().and(untracedServer()));
     private final Supplier<Finding> behindRelays =
         Suppliers.memoize(() -> unplaced(Store.BEHIND_LOCAL, false).and(untracedServer()));
+    private final Supplier<Set<String>> loggedAddresses =
+        Suppliers.memoize(() ->
+            ledger.agents().stream()
+                .flatMap(agent -> agent.getServesAtList().stream())
+                .collect(toSet()));
     private final Supplier<Predicate<String>> isNobodys = Suppliers.memoize(this::nobodysAddresses);
 
     /** Of the guests that any machine may be serving. */
@@ -460,7 +465,13 @@ public final class DiskDependents {
     public boolean acceptsDisks(String host) {
       return listings.get(host) instanceof Listing own
           && (own.getOwnServers().getAcceptsDisks()
-              || own.getServesAtList().stream().anyMatch(users::hasServed));
+              || own.getServesAtList().stream().anyMatch(users::hasServed)
+              || own.getOwnServers().getClientsList().stream().anyMatch(this::isOfAHost));
+    }
+
+    /** The log has the addresses of the hosts that are silent. */
+    private boolean isOfAHost(String address) {
+      return hostAddresses.contains(address) || loggedAddresses.get().contains(address);
     }
 
     private Finding servedBy(String host) {
