@@ -20,7 +20,8 @@
     <slf4j.version>2.0.20</slf4j.version>
     <!-- Always recompile, or classes left by a quick build would escape the lints. -->
     <lastModGranularityMs>-2000000000</lastModGranularityMs>
-    <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+    <!-- JDK 25.0.3's optimising compiler has crashed on a method into which it had inlined the simulator's proxies. -->
+    <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:CompileCommand=quiet -XX:CompileCommand=dontinline,waves.simulation.Tap::*</argLine>
   </properties>
 
   <dependencyManagement>
