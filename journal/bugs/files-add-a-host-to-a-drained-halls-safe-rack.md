@@ -6,4 +6,6 @@
 
 **Fix.** Such a host starts cordoned. Taking it out at once would also do, but would pass the operator's `--at-once`.
 
+The first fix missed a second host in later files, since the first was cordoned and not out. A model-run test of the fix found that.
+
 **Test.** `HostDrainsTest.aHostThatFilesAddToARackOfADrainedHall…`.

@@ -6,6 +6,6 @@
 
 **Fix.** When a return from one hall is ended or given new files, every empty host of the hall that it leaves is closed. The return also notes its direction, so that the way out again opens them.
 
-**Cost.** If a release before this one began the return, its direction is not noted, and `waves cordon --undo --hall HALL` must open the hosts.
+**The first fix noted the direction when the return began.** A model-run test of it found that a return which b41f9d86 had begun then blocked the next evacuation. It is now noted as the hosts are closed.
 
 **Test.** `HostDrainsTest.theHostsThatAReturnHasEmptiedOpenOnlyToTheWayOutAgain`.

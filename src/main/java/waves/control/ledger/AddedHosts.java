@@ -125,12 +125,12 @@ final class AddedHosts {
       Ledger ledger, Difference change, Map<String, String> reasons) {
     for (Request drain : ledger.fleet().hostDrains().open()) {
       if (NamedRequests.isEmptyingAHall(drain) && drain.getAtOnce() != 0) {
-        Set<String> out = Set.copyOf(drain.getOutList());
+        Set<String> closed = Sets.union(ledger.controls().emptied(), ledger.controls().cordoned());
         for (Host host : change.next().hostsOf(drain.getSubject().getHall())) {
           List<Host> rack = change.old().hostsOf(HallRack.of(host));
-          if (!out.contains(host.name())
+          if (!closed.contains(host.name())
               && !rack.isEmpty()
-              && rack.stream().allMatch(old -> out.contains(old.name()))) {
+              && rack.stream().allMatch(old -> closed.contains(old.name()))) {
             reasons.put(
                 host.name(),
                 "it waits for its turn in drain %s, and its rack may have been called safe"

@@ -88,11 +88,10 @@ record Evacuations(Ledger ledger, MoveCommands requests, HostEntries hosts, long
     return reply;
   }
 
-  /** Also notes where this evacuation leads, so that a later one is known for its way back. */
+  /** Also notes where this evacuation leads. */
   private void reopenIfSwapped(SiteIndex files) {
     ledger.reopenSwapped(files.fromHall(), files.toHalls());
-    Halls targets = Halls.newBuilder().addAllNames(files.toHalls()).build();
-    ledger.changeSettings(next -> next.putEvacuatedInto(files.fromHall(), targets));
+    ledger.noteDirection(files);
   }
 
   /** To schedule the night does not send an open drain's guests out of the hall ahead of it. */
@@ -101,7 +100,7 @@ record Evacuations(Ledger ledger, MoveCommands requests, HostEntries hosts, long
     if (epochMs < startEpochMs
         && fleet.hostDrains().filling(fleet.files()) != null
         && !ledger.emptying().getWholeHall()) {
-      fleet.keepEmptied();
+      ledger.keepEmptied();
       fleet.scopes().setOpenUntilStart(fleet.hostDrains().lastId());
     }
   }
@@ -260,9 +259,6 @@ record Evacuations(Ledger ledger, MoveCommands requests, HostEntries hosts, long
     setClock(returning(), start, adds, idle);
     renewStaging(request, adds, begins);
     ledger.reopenHalls(ledger.fleet().evacuationHall()::equals);
-    if (isSwappedReturn()) {
-      reopenIfSwapped(ledger.fleet().files());
-    }
     List<String> displaced =
         returning().stream()
             .filter(vm -> vm.due() && !isOpen(vm.evacuation().getHome()))

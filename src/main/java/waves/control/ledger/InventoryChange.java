@@ -72,7 +72,7 @@ final class InventoryChange {
     String note = AddedHosts.cordon(ledger, change);
     change.hosts().forEach(host -> hosts.noteDropped(host, change));
     SequencedMap<String, Optional<VmState>> before = affected();
-    fleet.keepEmptied();
+    ledger.keepEmptied();
     if (!goesOn) {
       closeEvacuation();
     }

@@ -281,6 +281,20 @@ public final class Ledger {
     reopenHalls(hall -> targets.contains(hall) && wasEvacuatedInto(hall, fromHall));
   }
 
+  /** Notes where an evacuation leads, so that a later one is known for its way back. */
+  void noteDirection(SiteIndex files) {
+    var targets = Settings.Halls.newBuilder().addAllNames(files.toHalls()).build();
+    changeSettings(next -> next.putEvacuatedInto(files.fromHall(), targets));
+  }
+
+  /** As {@link Fleet#keepEmptied}. The hosts that a return closes open to the way out again. */
+  void keepEmptied() {
+    if (fleet.isReturning() && !fleet.returnsUnswapped()) {
+      noteDirection(fleet.files());
+    }
+    fleet.keepEmptied();
+  }
+
   boolean wasEvacuatedInto(String hall, String target) {
     return settings()
         .getEvacuatedIntoOrDefault(hall, Settings.Halls.getDefaultInstance())

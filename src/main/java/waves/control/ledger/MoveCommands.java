@@ -282,7 +282,7 @@ record MoveCommands(Ledger ledger, Fleet fleet, long epochMs) {
       reply.setMessage(NONE_DUE);
     }
     if (ends) {
-      fleet.keepEmptied();
+      ledger.keepEmptied();
       fleet.scopes().stopEmptying();
       fleet.followScopes();
     }
