@@ -15,7 +15,7 @@ A definition must therefore outlive its host and the leader. It is about 5 KB, a
 | **A file for each host on each scheduler, beside the log** | Chosen. Agents already hold a connection to every scheduler, so there are as many copies as of the log, with no commit and no work on the decision thread but to pass a reference on. It can be read with no majority, from a scheduler that has not restarted since it had one. |
 
 The price is that the copies are not kept in step. A scheduler that was down lacks what changed meanwhile on hosts that have since died, so the client asks them all.
-A scheduler on a new disk [copies its peers' files once](bugs/backup-lacks-the-guests-definitions.md), and a backup has the leader's.
+A scheduler that starts [copies what it lacks from its peers](bugs/backup-lacks-the-guests-definitions.md), and a backup has the leader's.
 
 A host's definitions are compressed together, and the whole set is sent when one changes or a connection is new. That needs no acknowledgement and no protocol of differences.
 

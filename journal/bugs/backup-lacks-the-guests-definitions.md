@@ -13,7 +13,8 @@ A scheduler whose folder has never been repaired copies every peer's files once,
 | Compare the files with the peers' at every start | Their times differ between schedulers, so each would have to be unpacked. That is 5 GB of XML for a million VMs, at each restart. |
 | A second folder at the top of the zip file | The command line of b41f9d86 calls such a file damaged. |
 
-**Left.** A leader that was down while a guest was defined, on a host that has died since, lacks that one definition, and so does its backup. `waves definition` still finds it on the other schedulers.
+**The first fix copied only to a new disk.** A model-run test of it had a scheduler miss a host's last report, lead later, and write a backup without it.
+Every start now also copies the files of hosts that have not reported within 3 s, and the later of two files wins. A scheduler that misses such a report only by a network cut still lacks it until it restarts.
 
 **Also fixed.** A zip file names each entry twice, with no checksum. The check read one name and the restore the other, so a damaged index could restore a folder with no snapshot. The check now compares them.
 

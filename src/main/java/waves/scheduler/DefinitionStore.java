@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -49,6 +50,9 @@ final class DefinitionStore {
 
   /** By host, its latest report, if that has yet to be written. */
   private final Map<String, HostDefinitions> unwritten = new ConcurrentHashMap<>();
+
+  /** The names of the files whose hosts have reported since this scheduler started. */
+  private final Set<String> fresh = ConcurrentHashMap.newKeySet();
 
   /** {@code writer} runs one task at a time. */
   DefinitionStore(DefinitionFolder folder, Executor writer, LongSupplier epochMs) {
@@ -118,17 +122,35 @@ final class DefinitionStore {
   private void store(String host, HostDefinitions report) throws IOException {
     List<GuestDefinition> before = stored(host);
     replace(host, before, merge(before, PackedDefinitions.unpack(report)));
+    fresh.add(nameOfFile(host));
   }
 
-  /** What the host itself has told this scheduler outranks what a peer has kept. */
+  boolean isFresh(String fileName) {
+    return fresh.contains(fileName);
+  }
+
+  private String nameOfFile(String host) {
+    return folder.fileOf(host).getFileName().toString();
+  }
+
+  /**
+   * The later of the two files says which guests the host has, and the other adds those that left.
+   */
   private void adopt(HostDefinitions ofPeer) throws IOException {
-    List<GuestDefinition> own = stored(ofPeer.getHost());
+    String host = ofPeer.getHost();
+    List<GuestDefinition> own = stored(host);
     List<GuestDefinition> theirs = unpack(ofPeer);
-    List<GuestDefinition> present =
-        (Files.exists(folder.fileOf(ofPeer.getHost())) ? own : theirs)
-            .stream().filter(one -> one.getLeftEpochMs() == 0).toList();
+    boolean ownIsLater = isFresh(nameOfFile(host)) || lastChangeMs(own) >= lastChangeMs(theirs);
+    List<GuestDefinition> later = ownIsLater ? own : theirs;
+    List<GuestDefinition> both =
+        ImmutableList.copyOf(Iterables.concat(ownIsLater ? theirs : own, later));
     replace(
-        ofPeer.getHost(), own, merge(ImmutableList.copyOf(Iterables.concat(theirs, own)), present));
+        host, own, merge(both, later.stream().filter(one -> one.getLeftEpochMs() == 0).toList()));
+  }
+
+  /** By the host's own clock. */
+  private static long lastChangeMs(List<GuestDefinition> definitions) {
+    return definitions.stream().mapToLong(GuestDefinition::getSeenEpochMs).max().orElse(-1);
   }
 
   private List<GuestDefinition> stored(String host) {

@@ -192,6 +192,11 @@ final class LogFeed implements LogListener {
   }
 
   @Override
+  public boolean hasFreshDefinitions(String fileName) {
+    return definitions.isFresh(fileName);
+  }
+
+  @Override
   public int agentsHeard() {
     return agents.count();
   }

@@ -175,6 +175,16 @@ class LostMajorityIT {
         until(() -> client.definitions("mail", _ -> {}).size() == 3);
       }
       assertThat(waves(cluster, "definition mail")).startsWith("exit 0").contains("<mail/>");
+
+      cluster.stop("s0");
+      try (var agent = new IdleAgent(cluster, "a-2", List.of())) {
+        until(() -> {
+          agent.define(GuestDefinition.newBuilder().setVm("missed").setXml("<x/>").build());
+          return client.definitions("missed", _ -> {}).size() == 2;
+        });
+      }
+      cluster.start("s0", _ -> STILL);
+      until(() -> client.definitions("missed", _ -> {}).size() == 3);
     }
   }
 

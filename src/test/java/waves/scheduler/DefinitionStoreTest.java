@@ -89,4 +89,19 @@ class DefinitionStoreTest {
     assertThat(store().find("wiki")).extracting(VmDefinition::xml).containsExactly("<new/>");
     assertThat(store().find("mail")).isEqualTo(mail).hasSize(1);
   }
+
+  @Test
+  void aPeersLaterFileReplacesWhatThisSchedulerHadBeforeItWasDown() throws Exception {
+    Path file = new DefinitionFolder(folder.resolve("kept")).fileOf("a-1");
+    report("a-1", "mail", "<old/>");
+    byte[] earlier = Files.readAllBytes(file);
+    report("a-1", "mail", "<new/>");
+    byte[] later = Files.readAllBytes(file);
+
+    Files.write(file, earlier);
+    store().heardFromPeer(ByteString.copyFrom(later));
+    store().heardFromPeer(ByteString.copyFrom(earlier));
+
+    assertThat(store().find("mail")).extracting(VmDefinition::xml).containsExactly("<new/>");
+  }
 }

@@ -19,7 +19,6 @@ import waves.control.proto.Reply;
 import waves.control.proto.Request;
 import waves.control.proto.Scope;
 import waves.control.proto.SetSchedule;
-import waves.control.proto.Settings.Halls;
 import waves.site.Evacuation;
 import waves.site.Vm;
 

@@ -17,12 +17,16 @@ import waves.scheduler.raft.wire.DefinitionsFound;
 import waves.scheduler.raft.wire.DefinitionsWanted;
 
 /**
- * Gives a scheduler's new disk the guests' definitions that its peers have. Agents report only the
- * guests of live hosts, so the rest would be lost once every scheduler had been replaced.
+ * Gives a scheduler that has started the guests' definitions that its peers have. Only live hosts
+ * report theirs, so it would otherwise lack what came while it was down, or all that its old disk
+ * had.
  */
 final class DefinitionRepair {
   private static final Logger LOG = LoggerFactory.getLogger(DefinitionRepair.class);
   private static final Duration RETRY = Duration.ofSeconds(2);
+
+  /** The time in which most agents report by themselves, which spares copying their files. */
+  private static final Duration FOR_AGENTS = Duration.ofSeconds(3);
 
   /** Lies in the folder once that has had the definitions of every peer. */
   private static final String REPAIRED = "repaired";
@@ -56,22 +60,20 @@ final class DefinitionRepair {
   /** Returns once every peer's definitions have been copied, or the thread is interrupted. */
   void run(Peers peers, Supplier<Set<String>> others) {
     Path repaired = folder.path().resolve(REPAIRED);
+    boolean isNewDisk = !Files.exists(repaired);
     Set<String> copied = new HashSet<>();
     try {
-      while (!Files.exists(repaired)) {
-        Set<String> wanted = others.get();
+      Thread.sleep(isNewDisk ? Duration.ZERO : FOR_AGENTS);
+      for (Set<String> wanted = others.get(); !copied.containsAll(wanted); wanted = others.get()) {
         for (String peer : wanted) {
-          if (!copied.contains(peer) && copyFrom(peers, peer)) {
+          if (!copied.contains(peer) && copyFrom(peers, peer, isNewDisk)) {
             copied.add(peer);
           }
         }
-        if (copied.containsAll(wanted)) {
-          folder.create();
-          Files.createFile(repaired);
-        } else {
-          Thread.sleep(RETRY);
-        }
+        Thread.sleep(copied.containsAll(wanted) ? Duration.ZERO : RETRY);
       }
+      folder.create();
+      Files.write(repaired, new byte[0]);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } catch (IOException e) {
@@ -79,11 +81,15 @@ final class DefinitionRepair {
     }
   }
 
-  private boolean copyFrom(Peers peers, String peer) throws InterruptedException {
+  private boolean copyFrom(Peers peers, String peer, boolean isNewDisk)
+      throws InterruptedException {
     try {
       PeerLink link = peers.link(peer);
       for (String name : link.definitions("").getNamesList()) {
-        listener.peerHasDefinitions(link.definitions(name).getContent());
+        // A new disk also lacks the guests that a live host no longer reports.
+        if (isNewDisk || !listener.hasFreshDefinitions(name)) {
+          listener.peerHasDefinitions(link.definitions(name).getContent());
+        }
       }
       return true;
     } catch (StatusException | IOException e) {

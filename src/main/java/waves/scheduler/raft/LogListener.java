@@ -77,6 +77,11 @@ public interface LogListener {
    */
   default void peerHasDefinitions(ByteString file) throws IOException, InterruptedException {}
 
+  /** Whether the host of that file has reported since this scheduler started. It must not block. */
+  default boolean hasFreshDefinitions(String fileName) {
+    return false;
+  }
+
   /** How many agents this scheduler hears, for the choice of a leader. This must not block. */
   default int agentsHeard() {
     return 0;

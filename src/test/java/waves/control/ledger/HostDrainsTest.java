@@ -434,7 +434,8 @@ class HostDrainsTest {
     assertThat(log.ledger.controls().emptied()).containsExactlyInAnyOrder("c1", "c2");
     assertThat(log.ledger.controls().cordoned()).containsExactly("c3");
 
-    log.survey(more.withHosts(Stream.concat(more.hosts().stream(), Stream.of(host("c4"))).toList()));
+    log.survey(
+        more.withHosts(Stream.concat(more.hosts().stream(), Stream.of(host("c4"))).toList()));
     assertThat(log.ledger.controls().cordoned()).containsExactly("c3", "c4");
   }
 }
