@@ -110,6 +110,31 @@ class StayingDefinitionsTest {
     assertThat(safeRacks()).doesNotContain("r0");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMemberWhoseDefinitionIsInDoubtHoldsItsGroupUntilItIsLeftOrIsTheOnlyOne(boolean left) {
+    Vm mate = Drill.inGroup(Drill.hall(2).site().vms().getLast());
+    hypervisor("a1").boot(mate);
+    define("a0", LOCAL);
+    define("a2", LOCAL);
+    survey(Drill.inGroup(VM), mate);
+
+    assertThat(evacuate()).containsExactly("r3");
+    var retry = Command.newBuilder();
+    retry.getMoveBuilder().addVms("vm0");
+    drill.ask(retry);
+    assertThat(drill.pass(30).look(status -> status.vm("vm0")).reason())
+        .contains("may be an old definition");
+
+    if (left) {
+      leave();
+    } else {
+      hypervisor("a2").delete("vm0");
+    }
+    drill.pass(60);
+    assertThat(safeRacks()).contains("r0", "r1");
+  }
+
   @Test
   void aDefinitionThatHasRunAsAStrayIsNoLeftover() {
     hypervisor("b0").boot(VM, LOCAL);

@@ -45,14 +45,29 @@ public record ShutOffDefinitions(Ledger ledger) {
     Listing.Builder read = listing.toBuilder();
     for (Guest guest : listing.getShutOffGuestsList()) {
       String vm = guest.getVm();
-      if (!leftovers.contains(vm)
-          && !left.test(vm)
-          && !isOfLiveMoveTo(ledger, host, vm)
-          && doubt(host, vm, definers) == null) {
+      if (leftovers.contains(vm) || left.test(vm) || isOfLiveMoveTo(ledger, host, vm)) {
+        continue;
+      }
+      String doubt = doubt(host, vm, definers);
+      if (doubt == null) {
         read.addGuests(guest.toBuilder().setState(GuestState.RUNNING));
+      } else if (holdsAGroup(host, vm)) {
+        read.addGuests(guest.toBuilder().setState(GuestState.RUNNING).setObstacle(doubt));
       }
     }
     return read.build();
+  }
+
+  /**
+   * A member of a declared group keeps its row while its definition is in doubt, and is blocked.
+   * Without the row its group would cross, and it could later be started in the other hall.
+   */
+  private boolean holdsAGroup(String host, String vm) {
+    Fleet fleet = ledger.fleet();
+    return fleet.residents(host).contains(vm)
+        && !fleet.get(vm).group().isEmpty()
+        && !fleet.host(host).managed()
+        && fleet.cloud().host(host) == null;
   }
 
   /**
