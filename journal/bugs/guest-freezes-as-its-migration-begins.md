@@ -28,8 +28,12 @@ So this was no race: any stall that began while the destination started did it. 
 - [The notice before a stop](../preparing-the-stop.md) has the source read the images again. It refuses the stop if they do not answer.
 - A stream makes almost no rounds during the memory's first pass, since each round waits for the guest's requests under the same lock.
 
+**After the fix,** `checks/disks --storage ceph --only "source cluster"` passed its ten crossings with no freeze, in one run. Four of them stopped the cluster as the copies were lent or the memory's copy began.
+Twelve attempts were aborted: nine because an image did not answer, two for a late switchover, and one because its guest was listed as unable to move.
+
 **Cost.** A guest on Ceph is stopped about 0.2 s later, and its agent starts `rbd` once more for each disk.
 
 **Left.** A stall that begins in the few tens of milliseconds between the agent's look and QEMU's own wait still freezes the guest. QEMU has no way to change an export, or to stop, without that wait, and libvirt's Begin always describes the images.
+`RbdMovesIT.aStallThatBeginsJustAfterTheAgentsReadDoesNotHoldQemu` is expected to fail.
 
 **Tests.** `CephIT.aLibvirtGuestIsNeverFrozenByListingsWhileCephStalls`, `RbdMovesIT.aStreamsOwnNodesOutdateNoDescription`, `StorageCheckTest` and `RoundCadenceTest`.
