@@ -410,3 +410,6 @@ It now counts those lines apart, and the last index must still be exact. A secon
 `SharedDisksTest` and `LibvirtImagesIT.twoHardLinksAreListedAsOneImage` check that the pair is named, and `BelongingsIT.anImageThatAnotherGuestWritesByAHardLinkIsNotCopied` that the source refuses the copy.
 
 For the same reason, the other guest in `DiskIdentityIT.anImageThatAnotherGuestNamesKeepsItsName` now only reads the image. One that writes it keeps the move from beginning.
+
+A second model read this section and the two before it. It found the others as strict or stricter, and this replacement slightly weaker, since nothing checked that a real shut-off domain lets go of the disk when that is detached.
+`twoHardLinksAreListedAsOneImage` now does. No single test takes a real pair through the leader's refusal.

@@ -12,6 +12,8 @@ whose agent was down or which the files lacked. `waves resolve VM` then resumed 
 **The first fix had no way round a live but silent host,** other than to declare it off falsely. 6 of 200 trials of `bench/faults --cold` then had long pauses, while some unrelated host was cut off.
 `resolve VM --anyway` is now the operator's word that no silent host runs the guest. The simulated operator gives it only when that is true, so the audit needed no new excuse.
 
-**Tests.** `DoubtTest.aGuestIsNotGivenBackWhileASilentHostMayRunIt`, and the two that follow it.
+**A model-run test of the fix** shut the guest off on the third host, and `resolve` then resumed older memory. It is now refused while that host defines a guest that was seen to run there.
+
+**Tests.** `DoubtTest.aGuestIsNotGivenBackWhileASilentHostMayRunIt`, and the three that follow it.
 `anEarlierAttemptsDoubtResolvesNoLaterOne` had a silent destination pass, and now demands the refusal before it declares that host off.
 `RegionNightsTest.aVmWhoseCommitIsRevertedLate…` declares it off too.

@@ -21,6 +21,7 @@ import waves.control.proto.GuestState;
 import waves.control.proto.Reply;
 import waves.scheduler.api.VmStatus;
 import waves.scheduler.view.StatusReader;
+import waves.site.Power;
 import waves.site.Site;
 import waves.world.Defects;
 import waves.world.Fault;
@@ -516,6 +517,19 @@ class DoubtTest {
     assertThat(resolve().getMessage()).contains(third + " does not answer");
     drill.pass(40);
     assertThat(resolve().getMessage()).contains("vm0 is on " + third);
+    assertThat(hypervisor("a0").running()).isEmpty();
+  }
+
+  @Test
+  void norOnceItHasRunOnAThirdHostAndBeenShutOffThere() {
+    String destination = powerFailsAfterTheResume();
+    hostOff(destination);
+    String third = destination.equals("b2") ? "b1" : "b2";
+    boot(third);
+    drill.pass(25).simulation.halls.host(third).turnAsOwner(VM, Power.SHUT_OFF);
+    drill.pass(25);
+
+    assertThat(resolve().getMessage()).contains("vm0 has run on " + third);
     assertThat(hypervisor("a0").running()).isEmpty();
   }
 

@@ -178,6 +178,9 @@ class LibvirtImagesIT {
     vm += "-twin";
     define(fileDisk("raw", Files.createLink(store.resolve(vm), base)));
     assertThat(disks.movableDisks(vm).getFirst().getImageKeysList()).containsAnyElementsOf(keys);
+
+    virsh("detach-disk", vm, "vda", "--config");
+    assertThat(disks.movableDisks(vm)).isEmpty();
   }
 
   private void assertUsed() throws IOException {

@@ -1,5 +1,6 @@
 package waves.control.leader.moves;
 
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.DoubleConsumer;
@@ -152,11 +153,18 @@ public final class Resolutions {
     }
     // The source's own report says what it holds, and its listing may be from before the stop.
     List<String> others = hosts().filter(host -> !host.equals(source)).toList();
-    return Stream.concat(
+    return Streams.concat(
             others.stream()
                 .filter(host -> holdsAnother(host, flight))
                 .map(host ->
                     "%s is on %s, so it could run twice; end either that guest or the stopped copy on %s"
+                        .formatted(vm, host, source)),
+            ledger.agents().stream()
+                .filter(agent -> agent.getRanAsStraysList().contains(vm))
+                .map(AgentState::getHost)
+                .filter(host -> !host.equals(source) && !host.equals(flight.receiver.host))
+                .map(host ->
+                    "%s has run on %s, which still defines it, so the stopped copy on %s may be older than its disks; end that copy, or remove that definition"
                         .formatted(vm, host, source)),
             others.stream()
                 .filter(host -> !anyway && !hasListed(host))
