@@ -93,6 +93,22 @@ def failed_reboot(cluster):
         lose_domain(cluster, server, 'reboot', 'ERROR')
 
 
+# Nova's own migration needs SSH, which the lab lacks. So this asks what the driver is asked when such a disk arrives.
+IS_A_RAW_DISK_FLATTENED = """
+import tempfile
+from nova import conf, objects
+objects.register_all()
+from nova.virt.libvirt import imagebackend
+from waves import glance
+conf.CONF([], default_config_files=[])
+with tempfile.NamedTemporaryFile() as raw:
+    raw.truncate(1 << 20)
+    image = imagebackend.Qcow2.__new__(imagebackend.Qcow2)
+    image.path = raw.name
+    print(glance._is_flattened(image))
+"""
+
+
 def raw_disk(cluster):
     """A raw disk may go only to a Nova that reads raw disks, whether its server runs or not."""
     def require_refusal():
@@ -103,6 +119,7 @@ def raw_disk(cluster):
         cluster.waves('cancel', server.domain)
         until('the end of the move', lambda: server.state()[1:] == ('c1', None))
 
+    require(cluster.on('c1', 'python3', '-c', IS_A_RAW_DISK_FLATTENED).strip() == 'False', 'a raw disk is flattened')
     cluster.restart('c1', 'nova-compute', 'OS_LIBVIRT__IMAGES_TYPE=flat')
     with own_server(cluster, 33, 'c1') as server:
         require_refusal()

@@ -41,8 +41,12 @@ def _fetch_backing_file(fetch: Any, image: Any, fetch_func: Any, context: Any, f
 
 
 def _is_flattened(image: Any) -> bool:
-    return bool(isinstance(image, imagebackend.Qcow2) and image.exists()
-                and not utils.get_disk_backing_file(image.path, format='qcow2'))
+    try:
+        return bool(isinstance(image, imagebackend.Qcow2) and image.exists()
+                    and not utils.get_disk_backing_file(image.path, format='qcow2'))
+    except exception.InvalidDiskInfo:
+        # A disk from a host with raw images is still raw here. Nova converts it afterwards.
+        return False
 
 
 def _fetch_boot_file(fetch: Any, context: Any, path: str, image_id: str, instance: Any,
