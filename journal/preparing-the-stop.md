@@ -10,7 +10,7 @@ The check now prints the time of each step. **The failure itself did not repeat*
 | step of the wait | before, s | now, s |
 | --- | ---: | ---: |
 | the leader hears that the snapshot is gone | 40, 43 | 4 to 12 |
-| the guest is seeded and moved, and the rack is safe | 31, 20 | 15 to 51 |
+| the guest is seeded and moved, and the rack is safe | 31, 20 | 15 to 71 |
 | each switchover that misses the downtime limit | 11 and 14 when forced, and [20 to 45](ceph-moves.md#why-crossings-never-ended) on starved cores | the same |
 | after the fifth of those | 1,800 | 60 |
 
@@ -52,7 +52,17 @@ A guest that can never make its limit has five more attempts in its first half h
 
 ## Aborts by reason
 
-In the first five runs after the change, three attempts were aborted, all in one run: two because a pair's switchover was late, and one because its guest came to need a throttle.
+The aim was ten passes in a row, and it was **missed**. Eight passed in a row, six on 80153c5a and two on 9720692a, in 172 to 323 s. Their wait for the safe rack took 19 to 82 s.
+
+| aborted attempts in those eight runs | count |
+| --- | ---: |
+| the switchover was not ready within the downtime limit (three times a pair) | 6 |
+| the copy came to need a throttle, and was not begun for one | 2 |
+
+**The ninth run failed,** with "waited 180 s for the pair to move". A second run of the check had been started on the same eight cores. The pair's switchover was late three times, and each try cost about 42 s.
+Each was given up 18 s after its copy began, so the leader had most likely waited its whole 15 s, and then stopped the pair unprepared. The run had no trace, so this is a reading.
+On starved cores a catch-up and its probe take longer than the rest of 1 s and the probe's 2 s, so two members are seldom prepared at the same time. The notice then makes each retry 15 s dearer.
+The next thing to try is a rest that lasts as long as the slowest member's catch-up.
 
 ## Not changed
 
