@@ -413,3 +413,10 @@ For the same reason, the other guest in `DiskIdentityIT.anImageThatAnotherGuestN
 
 A second model read this section and the two before it. It found the others as strict or stricter, and this replacement slightly weaker, since nothing checked that a real shut-off domain lets go of the disk when that is detached.
 `twoHardLinksAreListedAsOneImage` now does. No single test takes a real pair through the leader's refusal.
+
+## The destination of a switchover, in the audit
+
+`bench/faults --night 2363` failed `durable` at abc86f6d. A host that had been cut off began to receive an aborted attempt, and dropped it, while a later attempt was copying to another host.
+The audit took the last host that had begun to receive for the destination. So when the true destination crashed and its commit was reverted, the audit called a right status wrong.
+
+`GuestHistory.destinationAt` now passes over a copy that was destroyed before the stop, if an earlier one is still arriving. No excuse is added: the faults of the true destination count, and those of the other host no longer do.

@@ -124,6 +124,10 @@ public final class GuestHistory {
   final List<Throttle> throttles = new ArrayList<>();
   final List<Transfer> transfers = new ArrayList<>();
   final List<Event.Receiving> receivings = new ArrayList<>();
+
+  /** The first event by which each of those copies ran or ended. */
+  private final Map<Event.Receiving, Event> receivingEnds = new HashMap<>();
+
   final List<Event.Compared> comparisons = new ArrayList<>();
   final List<Event.StatusRead> reads = new ArrayList<>();
   double sentBytes;
@@ -296,13 +300,30 @@ public final class GuestHistory {
     return end != null && end.atS() <= atS;
   }
 
-  /** The destination of the attempt that was under way at that time, or its first host. */
+  /**
+   * The destination of the attempt that was under way at that time, or its first host. A host that
+   * has been cut off can begin to receive an aborted attempt during a later one, and then drops it.
+   */
   String destinationAt(double atS) {
-    String host = vm.host();
-    for (Event.Receiving receiving : receivings) {
-      host = receiving.atS() <= atS ? receiving.host() : host;
+    List<Event.Receiving> begun = receivings.stream().filter(one -> one.atS() <= atS).toList();
+    if (begun.isEmpty()) {
+      return vm.host();
     }
-    return host;
+    Event.Receiving last = begun.getLast();
+    if (receivingEnds.get(last) instanceof Event.Destroyed dropped && dropped.atS() < atS) {
+      for (Event.Receiving earlier : begun.reversed()) {
+        if (!(receivingEnds.get(earlier) instanceof Event end) || end.atS() > atS) {
+          return earlier.host();
+        }
+      }
+    }
+    return last.host();
+  }
+
+  private void endReceiving(String host, Event end) {
+    receivings.stream()
+        .filter(one -> one.host().equals(host))
+        .forEach(one -> receivingEnds.putIfAbsent(one, end));
   }
 
   /** The events that leave it as it is now, between two moves, and say nothing of its past. */
@@ -341,6 +362,7 @@ public final class GuestHistory {
   void add(Event event) {
     switch (event) {
       case Event.Running running -> {
+        endReceiving(running.host(), event);
         life += running.run() <= 0 && died() ? 1 : 0;
         if (!running.paused() && !shutOffAt.isEmpty()) {
           noteRunning(running.host(), event.atS());
@@ -363,6 +385,7 @@ public final class GuestHistory {
       }
       case Event.Stopped stopped -> end(stopped.host(), event);
       case Event.Destroyed destroyed -> {
+        endReceiving(destroyed.host(), event);
         end(destroyed.host(), event);
         copies.remove(destroyed.host());
         leave(destroyed.host(), event.atS(), false);
@@ -433,6 +456,7 @@ public final class GuestHistory {
   }
 
   private void lose(String host, Event event) {
+    endReceiving(host, event);
     leave(host, event.atS(), true);
     end(host, event);
     Run copy = copies.remove(host);
