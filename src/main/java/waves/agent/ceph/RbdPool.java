@@ -250,11 +250,15 @@ public record RbdPool(PoolSettings settings, Keys keys) {
     }
   }
 
-  /** Whether a client keeps flushed writes in a cache on its own host, or did when it died. */
-  public boolean hasPersistentCache(String image) throws IOException {
-    return askAbout("image-meta list", image)
-        .filter(keys -> keys.has(".rbd_persistent_cache_state"))
-        .isPresent();
+  /**
+   * Whether a client keeps flushed writes in a cache on its own host, or did when it died. This
+   * reads the header object itself, since {@code rbd image-meta} would open the image as a writer.
+   */
+  public boolean hasPersistentCache(Info image) throws IOException {
+    return !image.id().isEmpty()
+        && rados("listomapkeys", "rbd_header." + image.id())
+            .lines()
+            .anyMatch("metadata_.rbd_persistent_cache_state"::equals);
   }
 
   /**

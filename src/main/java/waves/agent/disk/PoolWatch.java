@@ -187,7 +187,7 @@ final class PoolWatch {
     Optional<RbdPool.Info> found = pool.info(image);
     if (found.filter(header -> header.snapshots() > 0).isPresent()) {
       return "its RBD snapshots would be left behind; it can move after `rbd snap purge`";
-    } else if (pool.hasPersistentCache(image)) {
+    } else if (found.isPresent() && pool.hasPersistentCache(found.get())) {
       return "a host's persistent write-back cache may hold writes that Ceph lacks; it can move"
                  + " once its guest has been shut down cleanly, or runs without"
                  + " `rbd_persistent_cache_mode`";
