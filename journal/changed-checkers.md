@@ -419,4 +419,21 @@ A second model read this section and the two before it. It found the others as s
 `bench/faults --night 2363` failed `durable` at abc86f6d. A host that had been cut off began to receive an aborted attempt, and dropped it, while a later attempt was copying to another host.
 The audit took the last host that had begun to receive for the destination. So when the true destination crashed and its commit was reverted, the audit called a right status wrong.
 
-`GuestHistory.destinationAt` now passes over a copy that was destroyed before the stop, if an earlier one is still arriving. No excuse is added: the faults of the true destination count, and those of the other host no longer do.
+`GuestHistory.destinationAt` now passes over a copy that began after the source had begun to send and was destroyed before the stop, if the copy that was begun for that sending is still there.
+A second model read the first version, which fell back to any earlier copy, and showed that a cut-off host of an old attempt could then excuse a long pause. These conditions are the ones that it proposed.
+
+## Resolve beside a silent host
+
+`resolve VM` is [now refused](bugs/resolve-runs-a-guest-twice.md) while any host is silent, unless it has `--anyway`. A second model read these changes.
+
+| check | change | as strict? |
+| --- | --- | --- |
+| the simulated operator | It adds `--anyway` when no host runs the guest. | Yes on safety, and the audit has no new excuse. Random trials now seldom have a plain `resolve` accepted. |
+| `DoubtTest.anEarlierAttemptsDoubtResolvesNoLaterOne`, `RegionNightsTest.aVmWhoseCommitIsRevertedLate…` | Their words have `--anyway`, and the first names the refusal that it expects. | Yes. The first edit declared the host off instead, and the reader showed that this could hide the bugs that they guard. |
+
+## Definitions and servers that now count
+
+| check | change | as strict? |
+| --- | --- | --- |
+| `ShutOffVmsTest` | A definition that an agent only names now stays, though a VM of that name runs elsewhere. | Stricter: fewer racks are safe. Nobody else has read it. |
+| `ServedDisksTest` | A server that a drain has emptied now bars its store. | Stricter, and likewise unread. |

@@ -15,5 +15,4 @@ whose agent was down or which the files lacked. `waves resolve VM` then resumed 
 **A model-run test of the fix** shut the guest off on the third host, and `resolve` then resumed older memory. It is now refused while that host defines a guest that was seen to run there.
 
 **Tests.** `DoubtTest.aGuestIsNotGivenBackWhileASilentHostMayRunIt`, and the three that follow it.
-`anEarlierAttemptsDoubtResolvesNoLaterOne` had a silent destination pass, and now demands the refusal before it declares that host off.
-`RegionNightsTest.aVmWhoseCommitIsRevertedLate…` declares it off too.
+Two older tests and the simulated operator [now give `--anyway`](../changed-checkers.md#resolve-beside-a-silent-host).

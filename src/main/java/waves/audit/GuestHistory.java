@@ -9,7 +9,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.DoublePredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -127,6 +129,8 @@ public final class GuestHistory {
 
   /** The first event by which each of those copies ran or ended. */
   private final Map<Event.Receiving, Event> receivingEnds = new HashMap<>();
+
+  private final NavigableSet<Double> sendingsAtS = new TreeSet<>();
 
   final List<Event.Compared> comparisons = new ArrayList<>();
   final List<Event.StatusRead> reads = new ArrayList<>();
@@ -310,12 +314,16 @@ public final class GuestHistory {
       return vm.host();
     }
     Event.Receiving last = begun.getLast();
-    if (receivingEnds.get(last) instanceof Event.Destroyed dropped && dropped.atS() < atS) {
-      for (Event.Receiving earlier : begun.reversed()) {
-        if (!(receivingEnds.get(earlier) instanceof Event end) || end.atS() > atS) {
-          return earlier.host();
-        }
-      }
+    if (sendingsAtS.floor(atS) instanceof Double sendingS
+        && last.atS() > sendingS
+        && receivingEnds.get(last) instanceof Event.Destroyed dropped
+        && dropped.atS() < atS) {
+      return begun.reversed().stream()
+          .filter(one -> one.atS() <= sendingS)
+          .findFirst()
+          .filter(one -> !(receivingEnds.get(one) instanceof Event end) || end.atS() > atS)
+          .orElse(last)
+          .host();
     }
     return last.host();
   }
@@ -404,6 +412,7 @@ public final class GuestHistory {
       case Event.Sending _ -> {
         firstSentS = attempts == 0 ? Double.valueOf(event.atS()) : firstSentS;
         attempts++;
+        sendingsAtS.add(event.atS());
         sendingSinceS = event.atS();
       }
       case Event.Sent sent -> {

@@ -183,13 +183,13 @@ class DoubtTest {
     String first = inDoubt();
     drill.simulation.injector.cutPower(first);
     assertThat(resolve().getMessage()).contains(first + " does not answer");
-    hostOff(first);
+    Command.Builder word = Command.newBuilder().setResolveVm(VM).setAnyway(true);
     drill.at(
         Fault.Step.RESUME,
         attempt -> drill.fault(Fault.Action.CUT_OUT, attempt.getDestination(), 60));
-    assertThat(resolve().getResult()).isEqualTo(ACCEPTED);
+    assertThat(drill.ask(word.clone()).getResult()).isEqualTo(ACCEPTED);
     drill.until(() -> drill.runs(VM).size() == 4).pass(1);
-    assertThat(resolve().getResult()).isEqualTo(REFUSED);
+    assertThat(drill.ask(word.clone()).getMessage()).contains("has not reported it gone");
     assertThat(drill.pass(5).runs(VM)).hasSize(4);
   }
 

@@ -157,8 +157,7 @@ class RegionNightsTest {
     drill.pass(10);
     powerOn.run();
     drill.pass(5).simulation.injector.cutPower(first);
-    drill.pass(10).ask(Command.newBuilder().setResolveHostOff(first));
-    drill.ask(Command.newBuilder().setResolveVm("vm0"));
+    drill.ask(Command.newBuilder().setResolveVm("vm0").setAnyway(true));
 
     assertThat(drill.pass(40).runs("vm0")).startsWith("a0", first, "a0").hasSize(4);
   }

@@ -189,8 +189,8 @@ final class PoolWatch {
       return "its RBD snapshots would be left behind; it can move after `rbd snap purge`";
     } else if (found.isPresent() && pool.hasPersistentCache(found.get())) {
       return "a host's persistent write-back cache may hold writes that Ceph lacks; it can move"
-                 + " once its guest has been shut down cleanly, or runs without"
-                 + " `rbd_persistent_cache_mode`";
+          + " once its guest has been shut down cleanly, or runs without"
+          + " `rbd_persistent_cache_mode`";
     }
     int own = readers.count(image);
     List<String> clients = pool.watchers(image);

@@ -38,7 +38,8 @@ final class RbdOptions implements Closeable {
             .put("driver", "rbd")
             .put("pool", poolAndNamespace[0])
             .put("image", name)
-            // A read would otherwise change the header each minute, which passes for another writer.
+            // A read would otherwise change the header each minute, which passes for another
+            // writer.
             .put("=keyvalue-pairs", "[\"rbd_atime_update_interval\",\"0\"]");
     if (poolAndNamespace.length > 1) {
       file.put("namespace", poolAndNamespace[1]);
