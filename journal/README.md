@@ -179,6 +179,7 @@ symptom. The folder [runs/](runs) has the [records of runs](#records-of-runs).
 | [proved-kinds](proved-kinds.md) | One table of what survives each way of copying, and what is withheld from older agents |
 | [tracking-qcow2-files](tracking-qcow2-files.md) | How a running guest's qcow2 file is followed without a bitmap that can crash QEMU |
 | [current-copies](current-copies.md) | When a shut-off guest's seed is trusted, and when it is compared by hashes |
+| [shut-off-leads](shut-off-leads.md) | What became of the suspected losses of shut-off guests |
 | [ceph-leads](ceph-leads.md) | What the trials of suspected losses on Ceph showed |
 | [generated-halls](generated-halls.md) | How combinations of disks, snapshots and owners' acts are drawn from a seed, and the bugs that this shows |
 

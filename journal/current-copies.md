@@ -36,7 +36,7 @@ no attempt may send more than eleven times its memory, and a shut-off VM counts 
 So the source now reports `comparing` and nothing left, and the leader defers the stop as it does for a closed window. A shut-off VM has no such limit on its bytes, and its attempt leaves more than 2 MiB of differences to the seed.
 With a limit of 32 MiB, the deferred attempt took over two minutes to send its repairs on a link of 1 Gbps.
 
-A tester then found that a running mate went round and round meanwhile, reached that limit, and had the comparison begin again. What mates send during a comparison no longer counts.
+A model-run test then found that a running mate went round and round meanwhile, reached that limit, and had the comparison begin again. What mates send during a comparison no longer counts.
 Holding them back would be better. It needs the plan to know the comparison's length, and to read within the hosts' disk limits, and was not tried.
 
 **Cost.** Such a disk is read once more at both ends, in its attempt. The running members of its group are kept ready meanwhile.

@@ -52,7 +52,7 @@ The manual had promised that a running guest moves though another domain names i
 
 - The first version read the notes of lent copies in every store for each verdict. `DiskIdentityIT.aStoreThatTheGuestDoesNotUseIsNotTouched` showed that one failing store then stopped moves on all others.
   Only the question whether a file may serve as a template reads them now, and only in that file's store.
-- The leader first asked only the hosts whose agents had the store, and judged the rest by the paths in their listings. A tester lost three bases to a host that only mounted it ([the bug](bugs/host-without-the-store-option-loses-its-clones-base.md)).
+- The leader first asked only the hosts whose agents had the store, and judged the rest by the paths in their listings. A model-run test lost three bases to a host that only mounted it ([the bug](bugs/host-without-the-store-option-loses-its-clones-base.md)).
 - Comparing inodes everywhere seemed simplest. But a seed's hidden name and its guest's disk are one inode, so no seed could have been deleted. Renaming goes by directory entries, and only writing goes by inodes.
 
 ## Leads that were tried

@@ -6,7 +6,7 @@
 Each number is within the limits: 1,000 open drains, 100,000 names and 4 MiB. Expected: an answer, or a refusal. Got: the leader exits with 3, and the repeat ends the next leader too. The majority was gone within 16 to 21 s.
 It showed in 2 of 2 runs. With 600 drains, the command had no answer in 92 s, and the lead went round through eight terms. With 250 drains, or with 5 (`CONTROL=1`), it is answered within 2 s.
 
-**Promise** A5 and F2: a command that needs too much memory gets 413. Also L10, by which no rule stops a scheduler, and A32, by which a repeat is safe.
+**Promise.** A command that needs too much memory gets 413. No rule stops a scheduler, and a repeat is safe.
 
 **Cause** `MoveCommands.cancel` writes the ids of all open drains into `cancelled_drains` of every named VM, whether or not a drain concerns that VM. Here that is 38 million numbers, in the draft and again in the entry.
 `CommandSize` measures only the command, and `LedgerReplica.MOST_ENTRY_BYTES` (1 GiB) is checked after the rows are built, and is twice the heap. Where the command does fit, the lists stay in every ledger and snapshot.

@@ -5,7 +5,7 @@
 **Fault.** The site has no `evacuate`, as `survey --write-site` leaves it. A guest's disk is on shared storage that the only destination has not mounted. The survey does not name the guest. `drain --hall hall-a --to hall-b --dry-run` lists its move, and exits with 0.
 The real drain blocks the guest within seconds, and `drain --watch` then waits without end. It showed in 2 of 2 runs, and twice on packaged hosts with other causes. With the storage mounted, the guest moves.
 
-**Promise.** `--dry-run` lists "the VMs that could not move", and "exits with 3 if a VM would be blocked" (D19). The runbook names it as the way "to find out beforehand". `survey` "asks the destinations whether they lack anything that a guest needs".
+**Promise.** `--dry-run` lists "the VMs that could not move", and "exits with 3 if a VM would be blocked". The runbook names it as the way "to find out beforehand". `survey` "asks the destinations whether they lack anything that a guest needs".
 
 **Cause.** `FitCheck.checkBothWays` asks only about guests of the evacuation's hall, and guests that a request already wants to move. A dry run makes no request, so `DrainPreview` plans with no findings, and does not say that it has none.
 

@@ -7,7 +7,7 @@ Got: hundreds of lanes fail with "the allowance is too small for the TLS handsha
 The source's agent reached 1.0 to 2.8 GiB, against 0.2 on one channel. Once a destination's QEMU also hung, which blocked the group.
 All runs were on five cores, and a lack of CPU probably plays a part. Groups of 4 or 6 on nine channels moved, as did 10 on six, and 16 on four.
 
-**Promise.** A copy is given up only if it is stuck, and waits and goes on otherwise (P2, P7). An agent's buffers take up to 200 MiB and a few MiB for each move (MF6). The reason in status is false.
+**Promise.** A copy is given up only if it is stuck, and waits and goes on otherwise. An agent's buffers take up to 200 MiB and a few MiB for each move. The reason in status is false.
 
 **Cause.** `Router` moves rates between a member's lanes, and each new lane dials nine connections at once, on an allowance that is sized for one or none (`Lane.openStrands`, `Tuning.idleAllowanceBytes`).
 One late handshake has `Receipts.watchAnswers` close the whole lane. After 3 s the copy is cut to a trickle, on which it can never open again, as in `many-channels-never-resume-after-a-short-outage`.

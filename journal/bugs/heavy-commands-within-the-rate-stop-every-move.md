@@ -7,7 +7,7 @@ That is within its 10 commands a second, and each is answered with 200. Expected
 wait "for room on the links". They then went on. With two connections, 4 guests landed. With 2 names in each command (`CONTROL=1`), 2,000 names, or one connection, over 30 did.
 It showed in 3 of 3 runs.
 
-**Promise** AF3: a flooding client delays no migration. api.md itself says "To act on many VMs, name them all in one command". Also MP4, since no admitted move ends.
+**Promise.** A flooding client delays no migration. api.md itself says "To act on many VMs, name them all in one command". Every admitted move is to end.
 
 **Cause** `Turns` counts a command as one, whatever it costs. Each heavy command holds the `StopGate` from `Leader.submit` until it has committed, so commands that overlap never let the gate open.
 And `DecisionQueue.decidedAside` begins the next heavy command at once, so `Prover.submit` keeps sending bare proofs, and no new allowance is logged.

@@ -6,7 +6,7 @@
 Got: it sends 35 kB in the next 25 s. `waves why` says that "the path to b1 has gone quiet", though the link is sound. After 40 s the attempt is aborted, and the copy begins again from nothing.
 It showed in 7 of 7 outages with `stream_gbps` of 50, 60, 80 and 100. With 10 or 40 the same copy ends within 5 s of the outage (5 of 5).
 
-**Promise.** P7, from `docs/architecture.md`: a stream that loses its lease or its connections waits, and later continues from where it was. The reason in status is also false.
+**Promise.** From `docs/architecture.md`: a stream that loses its lease or its connections waits, and later continues from where it was. The reason in status is also false.
 
 **Cause.** `Delivery.mostBytesPerS` cuts a stuck copy to a trickle, whose allowance is `LEAST_REAL_ALLOWANCE_BYTES`, 4 KiB. That is sized for one TLS handshake, but `Lane.openStrands` dials all channels at once.
 Each pays for its first message in `LaneConnection.pay`, and nothing is settled until an opening is answered. So the allowance is spent, and none can finish.

@@ -7,7 +7,7 @@ An operator with another certificate and address then runs `waves pause`. Expect
 The leader's `/healthz` and `/v1/replica` do not answer either. It keeps the lead, since the log has its own port. So no command can reach it, not even one that revokes the viewer.
 It showed in 3 of 3 runs. With 300 connections (`CONTROL=1`), or about 1,800, the pause takes under 3 s.
 
-**Promise** AF3 and AF4; api.md, Limits: "Other clients are not delayed", and "one client cannot shut the others out". The known issue on floods covers only many addresses, handshakes and bad credentials.
+**Promise.** api.md, Limits: "Other clients are not delayed", and "one client cannot shut the others out". The known issue on floods covers only many addresses, handshakes and bad credentials.
 
 **Cause** `ApiServer.connector` has one `NetworkConnectionLimit` of 2,048 for all clients, and stops accepting when it is reached. `Turns.await` holds each refused request for a second and keeps its connection open,
 so the limit's idle timeout of 1 s hardly ever frees a place, and the flood's own waiting connections take those that come free.

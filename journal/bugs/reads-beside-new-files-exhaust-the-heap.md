@@ -7,7 +7,7 @@ Meanwhile two clients read `/v1/vms` and four read `/v1/report?vms=true`, 2 s ap
 `evacuate` finds no leader, and a scheduler exits with 3 at the 4th to 7th change. The readers follow the lead, so in the run that went on (`GO_ON=1`) a second one ended 37 s later, and the majority was gone.
 It showed in 3 of 3 runs, one of them with only one reader of each kind. With no readers (`CONTROL=1`), ten changes pass.
 
-**Promise** F2 and A5: a heap of 512 MiB is enough for what is admitted, and "answers that their readers have yet to take" are kept to an eighth of it. Also AF3, since the trigger is read-only.
+**Promise.** A heap of 512 MiB is enough for what is admitted, and "answers that their readers have yet to take" are kept to an eighth of it. A client that only reads harms no other.
 
 **Cause** `ApiServer.answer` builds the whole result and its JSON, 16 to 28 MB for each read, before `send` asks `answersKib`. So a refused read costs as much as a served one, and `listings` and `pages` count reads whatever their size.
 `Bodies` allows for two inventories in a leader. Class histograms showed up to four, and 370 to 380 MiB of live objects with no reader at all, while plans of earlier files were in force or being made.

@@ -6,7 +6,7 @@
 The third attempt goes to `a-2`, in another rack. `return --watch` says "Done: 1 of 1 VMs moved", exits with 0, and never names `a-2`. It showed in 2 of 2 runs. Without the stalls, `web` returns to `a-1`.
 It also happened with no injected fault, on busy libvirt hosts after `drain --hall`. That `return` printed "sends them back to their own hosts" and "8 moved, 0 left", and `why` said only "A drain has moved it".
 
-**Promise.** `return` takes VMs to their old hosts where it can (A12, D23). Only "a VM whose old host cannot take it goes to another host".
+**Promise.** `return` takes VMs to their old hosts where it can. Only "a VM whose old host cannot take it goes to another host".
 
 **Cause.** After two failures `FailingGuests.divert` makes the VM shun every host that it has tried, whichever end was at fault. A return's host is only a preference, so the next attempt takes another.
 

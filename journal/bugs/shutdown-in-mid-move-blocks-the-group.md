@@ -6,7 +6,7 @@
 Got: three attempts fail within 5 s with "web.qcow2 is another volume there", which is false. The copy of `big` is thrown away, and both are blocked. Status says "DEADLINE AT RISK", and lists `web` under "To move cold".
 A blocked guest is tried again after 60 s at the earliest. Seen in 4 of 4 runs, and in 3 of 3 more with a `waves pause` around the shutdown. The control leaves `web` running, and passes. A guest in no group passed 7 of 7.
 
-**Promise** SO10 and SO11: a running VM that is shut off in mid-move is moved shut off by the next attempt, and with its group.
+**Promise.** A running VM that is shut off in mid-move is moved shut off by the next attempt, and with its group.
 
 **Cause** `WaveDispatcher.aborted` keeps a member in its commit group while a mate is admitted, and `Migration.askAdmission` admits it again half a second later. Only `AdmissionCheck` waits for seeds, so the seed never gets its check by hashes.
 The attempt's `DiskSender` then ends with "the copies of its files must be checked". `DiskSender.flattens` is false once it has ended, so `ShutOffDomain.describe` demands the same volume, and the destination's refusal counts against the guest.

@@ -6,7 +6,7 @@
 An operator with another certificate and address then runs `waves vms`. Expected: the list. Got: "No leader answered within 30 s", exit 1, since every try gets 429. `/v1/ledger`, from which `waves evacuate` plans, gets 429 too.
 That lasts until the viewer has its answers, which takes about two minutes at that rate. It showed in 2 of 2 runs. If the viewer reads quickly (`CONTROL=1`), `waves vms` takes 1 s.
 
-**Promise** AF4; api.md, Limits: "one client cannot shut the others out", and "Other clients are not delayed". journal/api-floods.md says that each quota has a reserve against just such a slow reader.
+**Promise.** api.md, Limits: "one client cannot shut the others out", and "Other clients are not delayed". journal/api-floods.md says that each quota has a reserve against just such a slow reader.
 
 **Cause** `ApiServer.send` takes from `answersKib` with `Quota.take`, which knows no client and has no reserve. Only the counts of requests use `takeFor`. Four answers of 16 MB leave about 1 MiB of the 64.
 

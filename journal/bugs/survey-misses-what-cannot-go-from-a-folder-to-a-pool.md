@@ -6,7 +6,7 @@
 Got: "Fits", with no word of `mail` or nfs-a, and the plan counts the ISO's bytes. The guest moves, the ISO stays, and the evacuation ends "Not confirmed", with a rack that never becomes safe. `why` says only "moved".
 With `CASE=qcow2` the survey says the same, and the guest is then blocked in the night. Seen in 3 of 3 runs, one with `CASE=qcow2`, and also with a running guest. The control moves nfs-a to a folder, and passes.
 
-**Promise** A6: the survey reports each problem with a guest or its storage. belongings.md: a file on a store goes along if the guest's disks leave that store. CE1: disks move between a folder and a pool.
+**Promise.** The survey reports each problem with a guest or its storage. belongings.md: a file on a store goes along if the guest's disks leave that store. Disks move between a folder and a pool.
 
 **Cause** `ReadOnlyReceiver` silently declines all read-only files if the store is a pool, and `RbdImages.place` refuses what is not raw. Both run only at the destination, once a seed begins. `StayingFiles.storesOf` takes every read-only file for one that moves.
 
