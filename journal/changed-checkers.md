@@ -437,3 +437,7 @@ A second model read the first version, which fell back to any earlier copy, and 
 | --- | --- | --- |
 | `ShutOffVmsTest` | A definition that an agent only names now stays, though a VM of that name runs elsewhere. | Stricter: fewer racks are safe. Nobody else has read it. |
 | `ServedDisksTest` | A server that a drain has emptied now bars its store. | Stricter, and likewise unread. |
+
+## An overlay that the definition called raw
+
+`LibvirtDiskMovesIT.anImageThatTheNextBootRestsOnIsNotLeftBehind` pointed the stored definition at a qcow2 overlay and left the disk's format as `raw`. That boot would never open the backing image, and since b2ca9eed the agent reads no header of a raw disk. The definition now says `qcow2`, and the test expects the same refusal. Nobody else has read the change.

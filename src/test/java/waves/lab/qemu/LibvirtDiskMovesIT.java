@@ -324,7 +324,8 @@ class LibvirtDiskMovesIT extends DiskMovesContract {
   void anImageThatTheNextBootRestsOnIsNotLeftBehind() throws IOException {
     Path raw = image("a", "raw");
     run("qemu-img create -f qcow2 -F raw -u -b", raw, folder.resolve("overlay"), "1M");
-    edit(raw + "'", folder.resolve("overlay") + "'");
+    String disk = "type='%s'/>\n      <source file='%s'";
+    edit(disk.formatted("raw", raw), disk.formatted("qcow2", folder.resolve("overlay")));
     var attempt = admit();
     until(
         () -> String.valueOf(leader.attempt("a", attempt.getId())),
