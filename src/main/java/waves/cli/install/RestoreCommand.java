@@ -50,8 +50,8 @@ final class RestoreCommand implements Callable<Integer> {
         && !own.equals(id)) {
       throw new BadInput(
           ("This machine is the scheduler %s, and only %s can start on %s. Restore it there. If"
-               + " that machine is gone, first join this one as %2$s, with a cluster file that"
-               + " names the backup's schedulers: %s.")
+                  + " that machine is gone, first join this one as %2$s, with a cluster file that"
+                  + " names the backup's schedulers: %s.")
               .formatted(quote(own), quote(id), file, members));
     }
     Backups.restore(file, data);

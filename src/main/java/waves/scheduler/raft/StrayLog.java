@@ -37,9 +37,9 @@ record StrayLog(Path folder) {
   /** Why a scheduler beside this log helps to form no new cluster. */
   String refusal() {
     return ("the schedulers would form a new, empty cluster, though %s holds the log of the"
-                + " scheduler %s. To go on from that log, stop every scheduler, and follow"
-                + " \"Restoring every scheduler\" in the runbook. To begin anew, move that folder"
-                + " away")
+            + " scheduler %s. To go on from that log, stop every scheduler, and follow"
+            + " \"Restoring every scheduler\" in the runbook. To begin anew, move that folder"
+            + " away")
         .formatted(folder, folder.getFileName());
   }
 }
