@@ -1,9 +1,9 @@
 package waves.net;
 
-import com.sun.management.UnixOperatingSystemMXBean;
+import com.google.common.util.concurrent.RateLimiter;
 import java.io.Closeable;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.channels.ServerSocketChannel;
@@ -22,6 +22,7 @@ import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslProvider;
 import org.apache.ratis.thirdparty.io.netty.util.ReferenceCountUtil;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import waves.net.DescriptorBudget.Use;
 
 /**
  * Listens on a port, and serves each peer with a trusted certificate on a thread of its own. Its
@@ -31,22 +32,21 @@ import org.slf4j.LoggerFactory;
 public final class Acceptor implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Acceptor.class);
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final double LOG_LINES_PER_S = 20;
 
-  /** The descriptors that peers leave to the log and the API, up to a quarter of them all. */
-  private static final int SPARE_DESCRIPTORS = 1_024;
-
-  final int maxConnections;
+  private final int maxConnections;
   private final ServerSocket server;
   private final Set<Socket> open = ConcurrentHashMap.newKeySet();
+  private final Strangers strangers = new Strangers();
+
+  /** A crowd that is turned away dials again and again, and would fill the log. */
+  private final RateLimiter logLines = RateLimiter.create(LOG_LINES_PER_S);
+
   private HandshakeQueue handshakes;
 
   /** Binds the port. Peers wait in the backlog until {@link #start}. */
   public Acceptor(Address address, int maxConnections) throws IOException {
-    long descriptors =
-        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
-            .getMaxFileDescriptorCount();
-    this.maxConnections =
-        (int) Math.min(maxConnections, descriptors - Math.min(SPARE_DESCRIPTORS, descriptors / 4));
+    this.maxConnections = maxConnections;
     handshakes = new HandshakeQueue(1, () -> false, () -> false);
     server = ServerSocketChannel.open().socket();
     try {
@@ -60,6 +60,11 @@ public final class Acceptor implements Closeable {
 
   public int port() {
     return server.getLocalPort();
+  }
+
+  /** How many more peers it would take now. */
+  long freePlaces() {
+    return Math.min(maxConnections - open.size(), DescriptorBudget.PROCESS.free(Use.AGENT));
   }
 
   /** Makes peers wait their turn for a handshake. */
@@ -92,12 +97,11 @@ public final class Acceptor implements Closeable {
     while (!server.isClosed()) {
       try {
         Socket tcp = server.accept();
-        if (open.size() >= maxConnections) {
-          LOG.warn("refused {}: {} connections are open", tcp.getInetAddress(), maxConnections);
-          tcp.close();
-        } else {
+        if (admit(tcp.getInetAddress())) {
           open.add(tcp);
           Thread.ofVirtual().name("peer").start(() -> serve(context, tcp, handler));
+        } else {
+          tcp.close();
         }
       } catch (IOException e) {
         if (!server.isClosed()) {
@@ -108,21 +112,57 @@ public final class Acceptor implements Closeable {
     }
   }
 
+  private boolean admit(InetAddress from) {
+    long free = freePlaces();
+    if (strangers.admit(from, free)) {
+      if (DescriptorBudget.PROCESS.tryTake(Use.AGENT)) {
+        return true;
+      }
+      strangers.left(from);
+    }
+    if (logLines.tryAcquire()) {
+      LOG.warn("refused {}: {} connections are open, and {} more fit", from, open.size(), free);
+    }
+    return false;
+  }
+
   private void serve(SslContext context, Socket tcp, SecureSocket.Handler handler) {
     var engine = new AtomicReference<SSLEngine>();
     try (tcp) {
-      if (!server.isClosed()) {
-        handler.serve(
-            SecureSocket.accept(
-                () -> engine.updateAndGet(_ -> context.newEngine(ByteBufAllocator.DEFAULT)),
-                tcp,
-                handshakes));
-      }
+      handler.serve(shakeHands(context, tcp, engine));
     } catch (IOException e) {
-      LOG.info("dropped {}: {}", tcp.getRemoteSocketAddress(), e.toString());
+      if (logLines.tryAcquire()) {
+        LOG.info("dropped {}: {}", tcp.getRemoteSocketAddress(), e.toString());
+      }
     } finally {
       ReferenceCountUtil.release(engine.get());
       open.remove(tcp);
+      DescriptorBudget.PROCESS.give(Use.AGENT);
+    }
+  }
+
+  private SecureSocket shakeHands(SslContext context, Socket tcp, AtomicReference<SSLEngine> engine)
+      throws IOException {
+    InetAddress from = tcp.getInetAddress();
+    try {
+      strangers.awaitTurn(from);
+      if (server.isClosed()) {
+        throw new IOException("the port has been closed");
+      }
+      SecureSocket socket =
+          SecureSocket.accept(
+              () -> engine.updateAndGet(_ -> context.newEngine(ByteBufAllocator.DEFAULT)),
+              tcp,
+              handshakes);
+      strangers.proved(from);
+      return socket;
+    } catch (IOException e) {
+      if (engine.get() != null) {
+        strangers.failed(from);
+      }
+      throw e;
+    } finally {
+      strangers.left(from);
     }
   }
 }

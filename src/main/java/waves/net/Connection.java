@@ -193,6 +193,7 @@ public final class Connection<O extends MessageLite> implements Closeable {
       Thread.currentThread().interrupt();
     } finally {
       listener.closed(this, fail(new IOException("the listener failed")));
+      poller.awaitDescriptors();
     }
   }
 
@@ -308,8 +309,8 @@ public final class Connection<O extends MessageLite> implements Closeable {
     IOException earlier = failure.compareAndExchange(null, cause);
     if (earlier == null) {
       socket.close();
-      incoming.add(END); // The kernel lets go of the socket once its poller has.
-      poller.stir(this);
+      incoming.add(END);
+      poller.stir(this); // The kernel lets go of the socket once its poller has.
     }
     return earlier == null ? cause : earlier;
   }

@@ -7,6 +7,7 @@ import java.nio.channels.Selector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 
@@ -25,6 +26,7 @@ final class Poller {
 
   private final Selector selector;
   private final Queue<Connection<?>> stirred = new ConcurrentLinkedQueue<>();
+  private final Queue<CompletableFuture<Boolean>> closing = new ConcurrentLinkedQueue<>();
   private long sweepAtMs = Long.MAX_VALUE;
 
   private Poller() throws IOException {
@@ -54,11 +56,30 @@ final class Poller {
     selector.wakeup();
   }
 
+  /**
+   * Returns once the kernel has the descriptors of the sockets that were closed before this call.
+   * The JDK keeps each until its selector next selects.
+   */
+  void awaitDescriptors() {
+    var freed = new CompletableFuture<Boolean>();
+    closing.add(freed);
+    selector.wakeup();
+    freed.join();
+  }
+
   private void run() {
     try {
       while (true) {
         long waitMs = sweepAtMs == Long.MAX_VALUE ? 0 : Math.max(1, sweepAtMs - nowMs());
-        selector.select(key -> ((Connection<?>) key.attachment()).turn(selector, true), waitMs);
+        int closed = closing.size();
+        if (closed > 0) {
+          selector.selectNow(this::read);
+        } else {
+          selector.select(this::read, waitMs);
+        }
+        for (; closed > 0; closed--) {
+          closing.remove().complete(true);
+        }
         // Later ones wait for the next pass, or steady writes would leave nothing read.
         for (int due = stirred.size(); due > 0; due--) {
           Connection<?> next = stirred.remove();
@@ -74,10 +95,14 @@ final class Poller {
     }
   }
 
+  private void read(SelectionKey key) {
+    ((Connection<?>) key.attachment()).turn(selector, true);
+  }
+
   private void sweep(long nowMs) throws IOException {
     // What came while this process stood still is read first, so that no peer seems silent for
     // that.
-    selector.selectNow(key -> ((Connection<?>) key.attachment()).turn(selector, true));
+    selector.selectNow(this::read);
     if (!stirred.isEmpty()) {
       selector.wakeup();
     }

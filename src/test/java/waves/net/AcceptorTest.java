@@ -13,7 +13,7 @@ class AcceptorTest {
 
     public static void main(String[] args) throws IOException {
       try (var acceptor = new Acceptor(new Address("127.0.0.1", 0), 60_000)) {
-        System.out.println(acceptor.maxConnections);
+        System.out.println(acceptor.freePlaces());
       }
     }
   }

@@ -4,12 +4,17 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.StringValue;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -94,6 +99,45 @@ class ConnectionTest {
       server.connections.take();
     }
     assertThat(threads).hasSize(2).noneMatch(Thread::isVirtual);
+  }
+
+  @Test
+  void aConnectionIsServedUntilItsDescriptorIsFree() throws Exception {
+    for (int round = 0; round < 50; round++) {
+      try (var channel = SocketChannel.open()) {
+        SecureSocket socket =
+            SecureSocket.dial(clientContext, channel.socket(), null, address(), DialPriority.IDLE);
+        server.connections.take().send(StringValue.of("hang up"));
+        var hangsUp =
+            new End() {
+              @Override
+              public void received(Connection<StringValue> connection, StringValue message) {
+                connection.close();
+              }
+            };
+
+        Connection.handler(StringValue.parser(), hangsUp).serve(socket);
+
+        assertThat(channel.isRegistered()).isFalse();
+        await().pollInterval(Duration.ofMillis(1)).until(() -> acceptor.freePlaces() == 4);
+      }
+    }
+  }
+
+  @Test
+  void silentCallersOfOneAddressLeavePlacesForAnother() throws Exception {
+    InetAddress stranger = InetAddress.getByName("127.0.0.2");
+    List<Socket> silent = new ArrayList<>();
+    try {
+      while (silent.size() < 4) {
+        silent.add(new Socket("127.0.0.1", acceptor.port(), stranger, 0));
+      }
+      try (SecureSocket _ = dial()) {
+        assertThat(server.connections.take().peer()).isEqualTo(CLIENT);
+      }
+    } finally {
+      silent.forEach(SecureSocket::closeQuietly);
+    }
   }
 
   @Test
@@ -194,7 +238,7 @@ class ConnectionTest {
     return new Address("127.0.0.1", acceptor.port());
   }
 
-  private static final class End implements Connection.Listener<StringValue, StringValue> {
+  private static class End implements Connection.Listener<StringValue, StringValue> {
     final BlockingQueue<Connection<StringValue>> connections = new LinkedBlockingQueue<>();
     final BlockingQueue<String> events = new LinkedBlockingQueue<>();
 

@@ -17,6 +17,7 @@ import java.util.function.Predicate;
 import waves.agent.AgentConfig;
 import waves.control.Veto;
 import waves.net.Address;
+import waves.net.DescriptorBudget;
 
 /**
  * Looks for proof that a host has power though its agent is silent. A kernel takes connections for
@@ -82,6 +83,7 @@ public record SignsOfLife(Predicate<InetAddress> isShared) {
       return false;
     }
     DIALS.acquireUninterruptibly();
+    DescriptorBudget.PROCESS.take(DescriptorBudget.Use.CLIENT);
     try (var socket = new Socket()) {
       socket.connect(target, (int) (1000 * withinS));
       return true;
@@ -90,6 +92,7 @@ public record SignsOfLife(Predicate<InetAddress> isShared) {
     } catch (IOException silent) {
       return false;
     } finally {
+      DescriptorBudget.PROCESS.give(DescriptorBudget.Use.CLIENT);
       DIALS.release();
     }
   }

@@ -101,6 +101,8 @@ final class LocalRaft implements TermHistory.Log {
     long term = term();
     try {
       Objects.requireNonNull(termFile).require(term);
+    } catch (DescriptorShortage e) {
+      throw e;
     } catch (IOException e) {
       // Without a cause, since only the root of a chain is shown to the operator.
       throw new IOException(

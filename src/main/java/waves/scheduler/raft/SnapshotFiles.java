@@ -8,6 +8,7 @@ import java.io.File;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -74,19 +75,20 @@ final class SnapshotFiles extends SimpleStateMachineStorage {
   }
 
   Draft write(TermIndex end, LogListener.Snapshot state) throws IOException {
-    try (DataOutputStream out =
-        new DataOutputStream(new BufferedOutputStream(new FileOutputStream(draft.toFile())))) {
+    OutputStream file = DescriptorShortage.open(() -> new FileOutputStream(draft.toFile()));
+    try (var out = new DataOutputStream(new BufferedOutputStream(file))) {
       out.writeInt(MAGIC);
       out.writeInt(VERSION);
       state.writeTo(out);
     }
     sync(draft);
-    return new Draft(end, MD5FileUtil.computeMd5ForFile(draft.toFile()));
+    return new Draft(
+        end, DescriptorShortage.open(() -> MD5FileUtil.computeMd5ForFile(draft.toFile())));
   }
 
   void publish(Draft written) throws IOException {
     File file = getSnapshotFile(written.end().getTerm(), written.end().getIndex());
-    MD5FileUtil.saveMD5File(file, written.digest());
+    DescriptorShortage.outlast(() -> MD5FileUtil.saveMD5File(file, written.digest()));
     Files.move(draft, file.toPath(), StandardCopyOption.ATOMIC_MOVE);
     sync(file.toPath().resolveSibling("."));
     latest =
@@ -144,7 +146,7 @@ final class SnapshotFiles extends SimpleStateMachineStorage {
   }
 
   static void sync(Path fileOrFolder) throws IOException {
-    try (FileChannel channel = FileChannel.open(fileOrFolder)) {
+    try (FileChannel channel = DescriptorShortage.open(() -> FileChannel.open(fileOrFolder))) {
       channel.force(true);
     }
   }

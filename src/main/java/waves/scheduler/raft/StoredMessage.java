@@ -21,7 +21,8 @@ record StoredMessage<M extends MessageLite>(Path file, Parser<M> parser) {
 
   void write(M message) throws IOException {
     Path draft = file.resolveSibling(file.getFileName() + ".draft");
-    SnapshotFiles.sync(Files.write(draft, message.toByteArray()));
+    DescriptorShortage.outlast(() -> Files.write(draft, message.toByteArray()));
+    SnapshotFiles.sync(draft);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     SnapshotFiles.sync(file.resolveSibling("."));
   }

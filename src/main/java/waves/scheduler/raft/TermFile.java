@@ -32,7 +32,7 @@ final class TermFile implements RaftStorageMetadataFile {
     if (next.getTerm() > stored.getTerm()
         || (next.getTerm() == stored.getTerm() && stored.getVotedFor().toString().isEmpty())) {
       try {
-        file.persist(next);
+        DescriptorShortage.outlast(() -> file.persist(next));
       } catch (IOException e) {
         failure = e;
         throw e;

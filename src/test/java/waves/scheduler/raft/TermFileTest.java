@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.server.storage.RaftStorageMetadataFile;
@@ -13,6 +14,7 @@ class TermFileTest {
   private static final class Disk implements RaftStorageMetadataFile {
     RaftStorageMetadata stored = RaftStorageMetadata.getDefault();
     boolean full;
+    int writesWithoutDescriptors;
 
     @Override
     public RaftStorageMetadata getMetadata() {
@@ -23,6 +25,8 @@ class TermFileTest {
     public void persist(RaftStorageMetadata next) throws IOException {
       if (full) {
         throw new IOException("no space");
+      } else if (writesWithoutDescriptors-- > 0) {
+        throw new FileSystemException("raft-meta.tmp", null, "Too many open files");
       }
       stored = next;
     }
@@ -53,6 +57,16 @@ class TermFileTest {
     file.persist(vote(2, "s1"));
 
     assertThat(disk.stored).isEqualTo(vote(2, "s2"));
+  }
+
+  @Test
+  void aVoteWaitsOutAShortageOfDescriptors() throws IOException {
+    disk.writesWithoutDescriptors = 3;
+
+    file.persist(vote(1, "s2"));
+
+    assertThat(disk.stored).isEqualTo(vote(1, "s2"));
+    file.require(1);
   }
 
   @Test

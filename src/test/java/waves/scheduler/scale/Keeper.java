@@ -16,6 +16,8 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import waves.scheduler.api.ApiClient;
 import waves.site.Link;
@@ -32,6 +34,7 @@ final class Keeper {
   private final Ground ground;
   private final String launcher;
   private final HttpServer counters;
+  private final Set<Process> killed = ConcurrentHashMap.newKeySet();
   private volatile Process process;
 
   Keeper(String id, Ground ground, String launcher, List<Link> links) throws IOException {
@@ -52,7 +55,7 @@ final class Keeper {
         });
     counters.start();
     process = start("first");
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> process.destroyForcibly()));
+    Runtime.getRuntime().addShutdownHook(new Thread(this::cutPower));
   }
 
   /** It counts a full budget of migration. Counters that miss the moves' bytes halve the room. */
@@ -77,7 +80,8 @@ final class Keeper {
 
   /** Kills the scheduler if it runs, and starts it on this disk. A new name is an empty one. */
   void restart(String disk) throws IOException {
-    process.destroyForcibly().onExit().join();
+    cutPower();
+    process.onExit().join();
     process = start(disk);
   }
 
@@ -101,7 +105,7 @@ final class Keeper {
       if (client.status().leader().equals(id)) {
         ScaleBench.show("leader's resident memory", residentMib(), "MiB");
         Timetable.await(timetable.kill());
-        process.destroyForcibly();
+        cutPower();
         Timetable.await(timetable.comeback());
         process = start("second");
         Timetable.await(timetable.end());
@@ -114,6 +118,7 @@ final class Keeper {
 
   /** Kills the scheduler, without waiting. */
   void cutPower() {
+    killed.add(process);
     process.destroyForcibly();
   }
 
@@ -140,7 +145,17 @@ final class Keeper {
             "--runtime=" + own.resolve("run"),
             "--counters=http://127.0.0.1:" + counters.getAddress().getPort() + "/");
     Redirect log = Redirect.appendTo(ground.folder().resolve(id + ".log").toFile());
-    return command.redirectErrorStream(true).redirectOutput(log).start();
+    Process started = command.redirectErrorStream(true).redirectOutput(log).start();
+    var _ = started.onExit().thenAccept(this::failUnlessKilled);
+    return started;
+  }
+
+  private void failUnlessKilled(Process ended) {
+    if (!killed.contains(ended)) {
+      ScaleBench.fail(
+          new IllegalStateException(
+              "scheduler %s has exited with %d; see %s.log".formatted(id, ended.exitValue(), id)));
+    }
   }
 
   /** Stops the scheduler for a full collection, and leaves a count by class beside its log. */
