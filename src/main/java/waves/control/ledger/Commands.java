@@ -111,6 +111,9 @@ record Commands(Ledger ledger, AttemptEntries moves, HostEntries hosts, long epo
       if (!entry.getVeto().isEmpty()) {
         throw new Refusal(entry.getVeto());
       }
+      if (intake != null) {
+        DrainOverlap.requireRoomIn(intake.site(), ledger.fleet());
+      }
       SiteIndex before = ledger.fleet().files();
       boolean wasShut = intake != null && Inbound.of(ledger).filler().isEmpty();
       Set<String> openRacks = intake == null ? Set.of() : racksOfFilledStores();

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.inventory.SiteIndex;
+import waves.control.ledger.rows.CancelledDrains;
 import waves.control.ledger.rows.NamedRequests;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.DiskCopy;
@@ -244,7 +245,7 @@ public record DiskRules(
   public boolean awaitsItsDrain(VmState vm, String hall) {
     return vm.goal() == null
         && !evacuation.targets().contains(hall)
-        && !vm.request().getCancelledDrainsList().containsAll(vm.drains());
+        && !vm.drains().stream().allMatch(drain -> CancelledDrains.has(vm.request(), drain));
   }
 
   /** Whether a request or a preparation stands for the VM, though it may rest for now. */

@@ -15,6 +15,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import waves.control.ledger.history.Details;
 import waves.control.ledger.inventory.SiteIndex;
+import waves.control.ledger.rows.CancelledDrains;
 import waves.control.ledger.rows.DrainPauses;
 import waves.control.ledger.rows.NamedRequests;
 import waves.control.ledger.rows.VmState;
@@ -117,6 +118,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
     requireRoomForOneMore();
     Request.Builder drain = asRequest(asked).setId(ledger.fleet().requests().lastId() + 1);
     List<String> hosts = hostsOf(drain.getSubject());
+    DrainOverlap.requireRoomFor(hosts, ledger.fleet());
     fixReach(drain.addAllWaiting(hosts), ledger.fleet().files());
     SplitCheck.requireStores(ledger, drain.build(), epochMs);
     requireWayOut(drain.build(), hosts);
@@ -452,9 +454,15 @@ record DrainCommands(Ledger ledger, long epochMs) {
     new DrainReturns(ledger, epochMs).requireNotCancelled(named);
     long only = name.isEmpty() ? 0 : lookUp(name, "").getId();
     for (VmState vm : fleet.withMates(List.of(named))) {
-      var held =
-          Iterables.filter(vm.request().getCancelledDrainsList(), id -> only != 0 && id != only);
-      fleet.request(vm.name(), row -> row.clearCancelledDrains().addAllCancelledDrains(held));
+      fleet.request(
+          vm.name(),
+          row -> {
+            if (only == 0) {
+              CancelledDrains.setThrough(row, 0);
+            } else {
+              CancelledDrains.lift(row, only);
+            }
+          });
     }
     fleet.groups().followRequests(named.group());
   }

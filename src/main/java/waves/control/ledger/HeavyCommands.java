@@ -1,5 +1,6 @@
 package waves.control.ledger;
 
+import java.util.List;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
 import waves.control.proto.Request;
@@ -20,12 +21,37 @@ public final class HeavyCommands {
 
   /** Judges by the requests that the ledger has now. */
   public static boolean isHeavy(Command command, Ledger ledger) {
-    return command.hasSurvey()
-        || command.hasEvacuate()
-        || command.getCancel().getEverything()
-        || command.getSerializedSize() > MOST_LIGHT_BYTES
-        || isLarge(command.getDrain())
-        || steersALargeRequest(command.getSteerDrain(), ledger.fleet());
+    return command.getSerializedSize() > MOST_LIGHT_BYTES || reachesFar(command, ledger);
+  }
+
+  /** Whether it may concern far more VMs than it names. */
+  private static boolean reachesFar(Command command, Ledger ledger) {
+    Fleet fleet = ledger.fleet();
+    return switch (command.getBodyCase()) {
+      case SURVEY, EVACUATE -> true;
+      case CANCEL ->
+          command.getCancel().getEverything()
+              || areLarge(command.getCancel().getGroupsList(), fleet);
+      case DRAIN -> isLarge(command.getDrain());
+      case STEER_DRAIN -> steersALargeRequest(command.getSteerDrain(), fleet);
+      case LEAVE -> command.getLeave().getHostsCount() > MOST_LIGHT_HOSTS;
+      case DELETE_SET_ASIDE -> command.getDeleteSetAside().getEverything() && hasManyCopies(ledger);
+      case SET_PREPARING -> hasManyCopies(ledger);
+      // These name each VM, so their size tells.
+      case MOVE, EXCLUDE, REBALANCE, SET_VM_LIMITS, RESOLVE_VM, RESOLVE_GONE -> false;
+      // These change a setting, or one host.
+      case SET_PAUSED, SET_SCHEDULE, SET_BUDGET, ALLOW_STAGING, CORDON, RESOLVE_HOST_OFF, REVOKE ->
+          false;
+      case BODY_NOT_SET -> false;
+    };
+  }
+
+  private static boolean areLarge(List<String> groups, Fleet fleet) {
+    return groups.stream().mapToLong(group -> fleet.members(group).size()).sum() > MOST_LIGHT_VMS;
+  }
+
+  private static boolean hasManyCopies(Ledger ledger) {
+    return ledger.transfers().all().size() > MOST_LIGHT_VMS;
   }
 
   private static boolean isLarge(AskDrain drain) {

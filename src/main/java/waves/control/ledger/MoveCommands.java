@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import waves.control.ledger.rows.CancelledDrains;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmState.Standing;
 import waves.control.proto.Attempt;
@@ -286,7 +287,7 @@ record MoveCommands(Ledger ledger, Fleet fleet, long epochMs) {
       fleet.scopes().stopEmptying();
       fleet.followScopes();
     }
-    List<Long> open = fleet.hostDrains().open().stream().map(Request::getId).toList();
+    long lastOpen = fleet.hostDrains().open().stream().mapToLong(Request::getId).max().orElse(0);
     Set<String> arrived =
         ends
             ? Set.of()
@@ -300,14 +301,15 @@ record MoveCommands(Ledger ledger, Fleet fleet, long epochMs) {
         fleet.observe(vm.name(), row -> row.setLeftApart(true));
       }
       new MovesBack(ledger).end(vm);
-      List<Long> held = ends ? vm.request().getCancelledDrainsList() : open;
       fleet.request(
           vm.name(),
-          row ->
-              row.clearCancelledDrains()
-                  .addAllCancelledDrains(held)
-                  .getEvacuationBuilder()
-                  .setCancelled(vm.evacuation().getCancelled() || !arrived.contains(vm.group())));
+          row -> {
+            if (!ends) {
+              CancelledDrains.setThrough(row, lastOpen);
+            }
+            row.getEvacuationBuilder()
+                .setCancelled(vm.evacuation().getCancelled() || !arrived.contains(vm.group()));
+          });
     }
     named.stream().map(VmState::group).distinct().forEach(fleet.groups()::followRequests);
     return reply;

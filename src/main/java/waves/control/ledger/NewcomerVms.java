@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.rows.CancelledDrains;
 import waves.control.ledger.rows.NamedRequests;
 import waves.control.ledger.rows.VmState;
 import waves.control.ledger.rows.VmState.Standing;
@@ -95,7 +96,10 @@ record NewcomerVms(Fleet fleet, Set<String> names) {
     for (NamedRequests.Claim claim :
         fleet
             .hostDrains()
-            .claims(vm.host(), vm.request().getCancelledDrainsList(), vm.request().getFullHall())) {
+            .claims(
+                vm.host(),
+                drain -> CancelledDrains.has(vm.request(), drain),
+                vm.request().getFullHall())) {
       if (claim.crosses() && claim.active()) {
         var origin =
             DrainedFrom.newBuilder()

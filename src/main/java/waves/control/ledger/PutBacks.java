@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import waves.control.ledger.rows.CancelledDrains;
 import waves.control.ledger.rows.RankedRequest;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.Journey;
@@ -155,7 +156,7 @@ record PutBacks(Ledger ledger, Fleet fleet, long epochMs) {
                     || !fleet.hostDrains().get(one.getRequest()).hasSubject());
     return placedSince
         || vm.hasMove()
-        || vm.request().getCancelledDrainsList().contains(drain.getId())
+        || CancelledDrains.has(vm.request(), drain.getId())
         || (vm.first(RankedRequest.Kind.EVACUATION) instanceof RankedRequest night
             && !vm.cancelled()
             && !night.halls().contains(hall));

@@ -14,9 +14,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.inventory.SiteIndex;
+import waves.control.ledger.rows.CancelledDrains;
 import waves.control.ledger.rows.GroupState;
 import waves.control.ledger.rows.NamedRequests.Claim;
 import waves.control.ledger.rows.VmState;
@@ -359,8 +361,7 @@ final class Splits {
 
   private GroupState derive(String group, @Nullable SplitState split, boolean mayLapse) {
     List<VmState> members = fleet.get(fleet.members(group));
-    Set<Long> cancelled = new TreeSet<>();
-    members.forEach(vm -> cancelled.addAll(vm.request().getCancelledDrainsList()));
+    LongPredicate cancelled = CancelledDrains.ofAny(members);
     Map<String, Absentee> absentees = new TreeMap<>();
     Set<String> halls = new TreeSet<>();
     Set<String> seenHalls = new TreeSet<>();

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import waves.control.ledger.rows.CancelledDrains;
 import waves.control.ledger.rows.NamedRequests;
 import waves.control.ledger.rows.OwnMove;
 import waves.control.ledger.rows.RankedRequest;
@@ -217,7 +218,7 @@ record TargetedMoves(Ledger ledger, Fleet fleet, long epochMs) {
         firstStage(request.getLaterMovesList()).stream()
             .filter(move ->
                 fleet.find(move.getVm()) instanceof VmState vm
-                    && !vm.request().getCancelledDrainsList().contains(request.getId()))
+                    && !CancelledDrains.has(vm.request(), request.getId()))
             .toList();
     Map<String, Target> targets = stillSound(stage);
     Request.Builder next =

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.inventory.SiteIndex;
+import waves.control.ledger.rows.CancelledDrains;
 import waves.control.ledger.rows.GroupState;
 import waves.control.ledger.rows.NamedRequests;
 import waves.control.ledger.rows.NamedRequests.Claim;
@@ -105,7 +106,7 @@ final class VmStates {
                 .hostDrains()
                 .claims(
                     host,
-                    request.getCancelledDrainsList(),
+                    id -> CancelledDrains.has(request, id),
                     listed.affinityGroup().isEmpty() ? "" : request.getFullHall())
             : List.of();
     List<Claim> claims = listed.affinityGroup().isEmpty() || !present ? own : group.claims();

@@ -7,6 +7,7 @@ import static waves.control.ledger.LedgerFixture.assertAccepted;
 import static waves.control.ledger.LedgerFixture.assertRefused;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import waves.control.proto.AskDrain;
@@ -218,6 +219,34 @@ class HostDrainsTest {
     assertThat(goal("lone")).isEqualTo("earlier[a]");
     steer(named("earlier").setEnd(true));
     assertThat(goal("lone")).isEmpty();
+  }
+
+  @Test
+  void aCancelTakesNoMoreRoomInAVmsRowBesideManyDrains() {
+    IntStream.range(0, 100).forEach(n -> drain(of("a1").setName("d" + n)));
+    log.cancel("lone");
+    assertThat(goal("lone")).isEmpty();
+    assertThat(log.get("lone").request().getSerializedSize()).isLessThan(20);
+    steer(named("d50").setRetry("lone"));
+    assertThat(goal("lone")).isEqualTo("d50[a]");
+    log.cancel("lone");
+    assertThat(goal("lone")).isEmpty();
+  }
+
+  @Test
+  void drainsOverlapOnlyAsFarAsAHeapHoldsTheirClaims() {
+    Site crowded =
+        SITE.withVms(
+            IntStream.range(0, 60_000)
+                .mapToObj(n -> LedgerFixture.vm("v" + n, "a1", "", ""))
+                .toList());
+    IntStream.range(0, 5).forEach(n -> drain(of("a1").setName("d" + n)));
+    LedgerFixture.assertRefused(log.survey(crowded), "would cover 300,005 hosts and VMs");
+
+    steer(named("d4").setEnd(true));
+    LedgerFixture.assertAccepted(log.survey(crowded));
+    LedgerFixture.assertRefused(drain(of("a1").setName("fifth")), "the limit is 250,000");
+    LedgerFixture.assertAccepted(drain(of("a2")));
   }
 
   @Test

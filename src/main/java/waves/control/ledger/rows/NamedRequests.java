@@ -14,7 +14,6 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.collect.TreeMultimap;
 import com.google.common.collect.TreeMultiset;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -26,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.inventory.SiteIndex;
@@ -46,8 +46,8 @@ import waves.site.Host;
 
 /**
  * Indexes the requests that have a name, and the hosts that they have out. A drain claims the VMs
- * on those hosts, so any number may overlap each other and the evacuation, and to end one leaves
- * the other requests as they were.
+ * on those hosts, so they may overlap each other and the evacuation, and to end one leaves the
+ * other requests as they were.
  */
 public final class NamedRequests {
   private static final int MOST_ENDED = 100;
@@ -190,7 +190,7 @@ public final class NamedRequests {
    * Oldest first, those on a VM of this host. One with a choice passes over its hall if that is
    * full.
    */
-  public List<Claim> claims(Host host, Collection<Long> cancelled, String fullHall) {
+  public List<Claim> claims(Host host, LongPredicate cancelled, String fullHall) {
     if (!byOutHost.containsKey(host.name())) {
       return List.of();
     }
@@ -204,7 +204,7 @@ public final class NamedRequests {
           if (!drain.getPaused().isEmpty()) {
             holds.add(Hold.PAUSE);
           }
-          if (cancelled.contains(drain.getId())) {
+          if (cancelled.test(drain.getId())) {
             holds.add(Hold.CANCEL);
           }
           return new Claim(drain.getId(), halls, !halls.contains(host.hall()), holds);
@@ -223,8 +223,9 @@ public final class NamedRequests {
   /** Where the drain sends the guests of a hall. */
   public List<String> halls(RequestOrBuilder drain, String hall) {
     boolean isAllOut = hasAllOut(drain, hall);
+    Stream<Request> candidates = wholeHalls.contains(hall) ? byId.values().stream() : Stream.of();
     Stream<List<String>> others =
-        byId.values().stream()
+        candidates
             .filter(other -> isEmptyingAHall(other) && emptiesAll(other, hall))
             .map(other -> other.getToHallsList());
     return Stream.concat(
