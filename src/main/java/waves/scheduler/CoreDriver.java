@@ -371,6 +371,11 @@ final class CoreDriver implements Backend, AutoCloseable {
   }
 
   @Override
+  public int siteRows() {
+    return feed.siteRows();
+  }
+
+  @Override
   public Revocations revocations() {
     return feed.revocations();
   }

@@ -38,6 +38,7 @@ final class LogFeed implements LogListener {
   private long leadingTerm;
   private double electedAtS;
   private volatile boolean leading;
+  private volatile int siteRows;
   private final AtomicReference<Revocations> revocations = new AtomicReference<>(Revocations.NONE);
 
   LogFeed(
@@ -106,7 +107,7 @@ final class LogFeed implements LogListener {
           entries.record(ready.entry(), core.ledger());
         }
         core.applied(term, ready.entry(), ready.intake(), clock.nowS());
-        events.publish();
+        publish();
         if (ready.entry().getCommand().hasRevoke()) {
           noteRevocations();
         }
@@ -171,7 +172,7 @@ final class LogFeed implements LogListener {
     var snapshot = waves.control.proto.Snapshot.parseFrom(in);
     loop.post(() -> {
       core.restore(snapshot);
-      events.publish();
+      publish();
       noteRevocations();
     });
   }
@@ -209,5 +210,16 @@ final class LogFeed implements LogListener {
   @Override
   public void failed(Throwable cause) {
     failed.accept(cause);
+  }
+
+  /** How many VMs and hosts the ledger has, for any thread. */
+  int siteRows() {
+    return siteRows;
+  }
+
+  /** Tells other threads that the ledger has changed. */
+  private void publish() {
+    events.publish();
+    siteRows = core.siteRows();
   }
 }

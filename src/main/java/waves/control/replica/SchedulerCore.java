@@ -64,6 +64,11 @@ public final class SchedulerCore {
     return stored.lastEvent();
   }
 
+  /** How many VMs and hosts this replica has, or 0 while it follows a log of format 5 or before. */
+  public int siteRows() {
+    return stored.siteRows();
+  }
+
   /** Up to so many events that follow this index, or null if they are no longer kept. */
   public @Nullable List<EventRecord> eventsAfter(long index, int most) {
     return stored.eventsAfter(index, most);

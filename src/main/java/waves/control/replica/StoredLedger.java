@@ -102,6 +102,12 @@ public final class StoredLedger {
     return attempts;
   }
 
+  int siteRows() {
+    return replica == null || !get().hasInventory()
+        ? 0
+        : get().fleet().all().size() + get().fleet().site().hosts().size();
+  }
+
   long era() {
     return released != null ? released.era() : get().era().getNumber();
   }

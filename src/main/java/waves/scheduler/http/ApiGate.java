@@ -27,6 +27,9 @@ final class ApiGate {
   /** Names the caller for whom a follower asks. It gives no right to anything. */
   private static final String ON_BEHALF = "Waves-On-Behalf";
 
+  /** The same caller as a client, so that it has one share whichever scheduler it asks. */
+  private static final String CLIENT = "Waves-Client";
+
   /** Someone, and when the certificate that they showed was issued. */
   record Caller(Identity identity, long issuedEpochMs) {
     String name() {
@@ -53,7 +56,10 @@ final class ApiGate {
    */
   static String client(Context context) {
     if (isForwarded(context)) {
-      return Objects.requireNonNull(context.header(ON_BEHALF));
+      // A follower of an earlier release names only the caller.
+      return context.header(CLIENT) instanceof String named
+          ? URLDecoder.decode(named, UTF_8)
+          : Objects.requireNonNull(context.header(ON_BEHALF));
     }
     Caller caller = context.attribute(CALLER);
     String who = caller == null ? "anyone" : caller.identity().toString();
@@ -76,7 +82,9 @@ final class ApiGate {
   static UnaryOperator<HttpRequest.Builder> readOnBehalf(Context context) {
     Caller caller = caller(context);
     String name = URLEncoder.encode(caller.identity().toString(), UTF_8);
-    return request -> request.GET().header(ON_BEHALF, caller.issuedEpochMs() + " " + name);
+    String client = URLEncoder.encode(client(context), UTF_8);
+    return request ->
+        request.GET().header(ON_BEHALF, caller.issuedEpochMs() + " " + name).header(CLIENT, client);
   }
 
   void admit(Context context, ApiRoute.Access access) {

@@ -18,7 +18,7 @@ record ApiRoute(
     String path,
     String summary,
     Access access,
-    Quota quota,
+    Cost cost,
     List<Parameter> parameters,
     @Nullable Class<?> request,
     Class<?> response,
@@ -42,6 +42,9 @@ record ApiRoute(
       return this == STEER || this == CONFIDENTIAL;
     }
   }
+
+  /** How many such requests may be in hand at once, and the memory that each reserves first. */
+  record Cost(Quota places, Footprint footprint) {}
 
   /** What a handler returns that has written its own response. */
   record Streamed() {}

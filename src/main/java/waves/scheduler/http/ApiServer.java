@@ -23,10 +23,8 @@ import java.util.Optional;
 import org.eclipse.jetty.server.Connector;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
-import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
-import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
@@ -34,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 import waves.net.Address;
 import waves.net.ClusterFile;
 import waves.net.Credentials;
+import waves.net.DescriptorBudget;
 import waves.net.Role;
 import waves.scheduler.api.Ack;
 import waves.scheduler.api.EventLine;
@@ -47,17 +46,13 @@ import waves.site.Json;
  * Serves {@link Routes} over TLS. A follower fetches reads from the leader, and redirects the rest.
  */
 public final class ApiServer implements AutoCloseable {
-  private static final int MAX_CONNECTIONS = 2048;
   private static final int SPARE_THREADS = 8;
   private static final String RETRY_AFTER = "Retry-After";
-  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration FORWARD_PATIENCE = Duration.ofSeconds(10);
 
-  /** An eighth of the heap. One answer may always be sent alone. */
-  private static final int MOST_ANSWERS_KIB = (int) (Runtime.getRuntime().maxMemory() >> 13);
-
-  private final Quota answersKib = new Quota(MOST_ANSWERS_KIB, "KiB of answers");
   private final RequestPacer turns = new RequestPacer();
+  private final Bodies bodies;
+  private final AnswerRoom answers;
   private final Credentials credentials;
   private final Backend backend;
   private final PrometheusMeterRegistry meters;
@@ -77,6 +72,10 @@ public final class ApiServer implements AutoCloseable {
     this.credentials = credentials;
     this.backend = backend;
     this.meters = meters;
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    var memory = new WorkingMemory(heapBytes, WorkingMemory.PATIENCE);
+    bodies = new Bodies(heapBytes, memory);
+    answers = new AnswerRoom(heapBytes, memory, backend::siteRows, turns);
     gate = new ApiGate(credentials, backend);
     page = new WebPage(cluster, () -> backend.log().members());
     forwarder = Transport.forwarding(cluster, credentials, FORWARD_PATIENCE);
@@ -99,7 +98,7 @@ public final class ApiServer implements AutoCloseable {
     config.startup.showOldJavalinVersionWarning = false;
     // Virtual threads are not preempted. A few long answers on them would take every carrier, and
     // keep the agents' connections from passing on a stopped guest's report.
-    var threads = new QueuedThreadPool(MAX_CONNECTIONS + SPARE_THREADS, SPARE_THREADS);
+    var threads = new QueuedThreadPool(ApiConnector.MAX_CONNECTIONS + SPARE_THREADS, SPARE_THREADS);
     threads.setName("api");
     threads.setDaemon(true);
     config.jetty.threadPool = threads;
@@ -107,7 +106,8 @@ public final class ApiServer implements AutoCloseable {
     config.http.compressionStrategy = new CompressionStrategy(null, new Gzip(1));
     config.jetty.addConnector((server, http) -> connector(server, http, listen));
     var joining = new Joining(backend, credentials);
-    for (ApiRoute route : new Routes(backend, forwarder, gate, joining, meters::scrape).all()) {
+    var routes = new Routes(backend, forwarder, gate, joining, bodies, answers, meters::scrape);
+    for (ApiRoute route : routes.all()) {
       Timer timer =
           Timer.builder("waves.api.requests")
               .description("Requests served")
@@ -121,6 +121,7 @@ public final class ApiServer implements AutoCloseable {
       }
     }
     page.addTo(config);
+    config.routes.before("/", context -> awaitTurn(context, ApiRoute.Access.ANYONE));
     config.routes.exception(
         HttpRefusal.class, (e, context) -> refuse(context, e.status(), e.getMessage(), null));
     config.routes.exception(
@@ -152,19 +153,10 @@ public final class ApiServer implements AutoCloseable {
     // Clients know a scheduler by its certificate's identity, whatever name they dial.
     http.addCustomizer(new SecureRequestCustomizer(false));
     var connector =
-        new ServerConnector(
-            server,
-            1,
-            1,
-            new SslConnectionFactory(tls, "http/1.1"),
-            new HttpConnectionFactory(http));
+        new ApiConnector(
+            server, new SslConnectionFactory(tls, "http/1.1"), new HttpConnectionFactory(http));
     connector.setHost(listen.host());
     connector.setPort(listen.port());
-    connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
-    connector.setAcceptQueueSize(MAX_CONNECTIONS);
-    var limit = new NetworkConnectionLimit(MAX_CONNECTIONS, connector);
-    limit.setEndPointIdleTimeout(1000);
-    connector.addBean(limit);
     return connector;
   }
 
@@ -177,74 +169,112 @@ public final class ApiServer implements AutoCloseable {
 
   private void serve(ApiRoute route, Timer timer, Context context) throws IOException {
     context.header(Header.CACHE_CONTROL, "no-store").header("X-Content-Type-Options", "nosniff");
-    gate.admit(context, route.access());
     try {
-      turns.await(context, route.access());
+      admit(context, route.access());
       answer(route, timer, context);
     } finally {
       turns.ended(context);
     }
   }
 
+  private void admit(Context context, ApiRoute.Access access) {
+    try {
+      gate.admit(context, access);
+    } catch (HttpRefusal refusal) {
+      awaitTurn(context, ApiRoute.Access.ANYONE);
+      throw refusal;
+    }
+    awaitTurn(context, access);
+  }
+
+  private void awaitTurn(Context context, ApiRoute.Access access) {
+    ApiConnector.requireShare(context);
+    turns.await(context, access);
+  }
+
   private void answer(ApiRoute route, Timer timer, Context context) throws IOException {
     Timer.Sample began = Timer.start();
-    try (Quota.Share _ = route.quota().takeFor(ApiGate.client(context))) {
+    try (Share _ = route.cost().places().take(ApiGate.client(context), 1)) {
       try {
-        Object result = route.handler().handle(context);
-        // An operator who revokes their own certificate is still told that it is done.
-        if (!(result instanceof ApiRoute.Streamed
-            || (result instanceof Ack ack && ack.accepted()))) {
-          gate.refuseIfRevoked(context);
-        }
-        if (result instanceof String text) {
-          context.contentType("text/plain; version=0.0.4; charset=utf-8");
-          send(route, context, text.getBytes(UTF_8));
-        } else if (!(result instanceof ApiRoute.Streamed)) {
-          send(route, context.contentType(ContentType.JSON), Json.MAPPER.writeValueAsBytes(result));
+        if (build(route, context) instanceof EncodedAnswer answer) {
+          send(route, context, answer);
         }
       } catch (HttpRefusal.NotLeader e) {
         passOn(route, context);
       }
+    } catch (HttpRefusal refusal) {
+      if (refusal.status() == HttpStatus.SERVICE_UNAVAILABLE) {
+        turns.refund(context, route.access());
+      }
+      throw refusal;
     } finally {
       began.stop(timer);
     }
   }
 
+  /** Null if the handler has sent its answer itself. */
+  private @Nullable EncodedAnswer build(ApiRoute route, Context context) throws IOException {
+    try (Share _ = answers.reserve(context, route.cost().footprint())) {
+      Object result = route.handler().handle(context);
+      if (result instanceof ApiRoute.Streamed) {
+        return null;
+      } else if (!(result instanceof Ack ack && ack.accepted())) {
+        // An operator who revokes their own certificate is still told that it is done.
+        gate.refuseIfRevoked(context);
+      }
+      context.contentType(
+          switch (result) {
+            case String _ -> "text/plain; version=0.0.4; charset=utf-8";
+            case byte[] _ -> ContentType.APPLICATION_ZIP.getMimeType();
+            default -> ContentType.JSON;
+          });
+      return switch (result) {
+        case String text -> EncodedAnswer.plain(text.getBytes(UTF_8));
+        case byte[] backup -> EncodedAnswer.plain(backup);
+        // The command has taken effect, so its answer waits for nothing.
+        case Ack ack -> EncodedAnswer.plain(Json.MAPPER.writeValueAsBytes(ack));
+        default -> answers.encode(context, out -> Json.MAPPER.writeValue(out, result));
+      };
+    }
+  }
+
   /**
    * Returns once the reader has taken the answer, so that it counts against the limits for as long
-   * as it is held. Only a read is refused here, since anything else has already taken effect.
+   * as it is held.
    */
-  private void send(ApiRoute route, Context context, byte[] body) throws IOException {
-    boolean read = route.access().reads();
-    turns.charge(context, route.access(), body.length);
+  private void send(ApiRoute route, Context context, EncodedAnswer answer) {
     String revoked =
         route.access() == ApiRoute.Access.ANYONE ? "" : backend.revocations().schedulersAsText();
     if (!revoked.isEmpty()) {
       context.header(Transport.REVOKED_HEADER, revoked);
     }
-    try (Quota.Share _ = answersKib.take(read ? Math.min(body.length >> 10, MOST_ANSWERS_KIB) : 0);
-        OutputStream out = context.outputStream()) {
-      out.write(body);
+    try (Share _ = route.response() == Ack.class ? Share.none() : answers.hold(context, answer)) {
+      if (answer.gzipped()
+          && context.header(Header.ACCEPT_ENCODING) instanceof String accepted
+          && accepted.contains(EncodedAnswer.GZIP)) {
+        context.header(Header.CONTENT_ENCODING, EncodedAnswer.GZIP);
+        try (OutputStream out = context.res().getOutputStream()) {
+          answer.bytes().writeTo(out);
+        }
+      } else {
+        try (OutputStream out = context.outputStream()) {
+          answer.writePlainTo(out);
+        }
+      }
+    } catch (IOException gone) {
+      // A reader that hangs up or falls silent is no fault of this process.
+      JavalinInternals.connection(context).getConnection().getEndPoint().close(gone);
     }
   }
 
-  private void passOn(ApiRoute route, Context context) throws IOException {
+  private void passOn(ApiRoute route, Context context) {
     String query = context.queryString();
     String target = route.path() + (query == null ? "" : "?" + query);
     if (route.method().equals(HandlerType.GET) && context.header(Transport.DIRECT_HEADER) == null) {
-      HttpResponse<byte[]> answer;
-      try {
-        answer = forwarder.toLeader(target, ApiGate.readOnBehalf(context));
-      } catch (IOException e) {
-        refuse(context, HttpStatus.SERVICE_UNAVAILABLE, e.getMessage(), null);
-        return;
-      } catch (IllegalArgumentException e) {
-        throw new BadInput("The query is not URL-encoded.", e);
-      }
-      answer.headers().firstValue(RETRY_AFTER).ifPresent(wait -> context.header(RETRY_AFTER, wait));
-      send(route, context.status(answer.statusCode()).contentType(ContentType.JSON), answer.body());
+      forward(route, context, target);
       return;
     }
+    turns.refund(context, route.access());
     String own = credentials.identity().name();
     Optional<String> hint = backend.log().leaderHint().filter(id -> !id.equals(own));
     Optional<ClusterFile.Scheduler> leader =
@@ -257,6 +287,31 @@ public final class ApiServer implements AutoCloseable {
     } else {
       refuse(context, HttpStatus.SERVICE_UNAVAILABLE, backend.log().health().detail(), null);
     }
+  }
+
+  private void forward(ApiRoute route, Context context, String target) {
+    var read = ApiGate.readOnBehalf(context);
+    if (!DescriptorBudget.PROCESS.tryTake(DescriptorBudget.Use.CLIENT)) {
+      throw new HttpRefusal(
+          HttpStatus.TOO_MANY_REQUESTS,
+          "This scheduler has no connection to spare for the leader. Try again in a moment.");
+    }
+    HttpResponse<byte[]> answer;
+    try {
+      answer =
+          forwarder.toLeader(
+              target,
+              request -> read.apply(request).header(Header.ACCEPT_ENCODING, EncodedAnswer.GZIP));
+    } catch (IOException e) {
+      throw new HttpRefusal(HttpStatus.SERVICE_UNAVAILABLE, String.valueOf(e.getMessage()));
+    } catch (IllegalArgumentException e) {
+      throw new BadInput("The query is not URL-encoded.", e);
+    } finally {
+      DescriptorBudget.PROCESS.give(DescriptorBudget.Use.CLIENT);
+    }
+    answer.headers().firstValue(RETRY_AFTER).ifPresent(wait -> context.header(RETRY_AFTER, wait));
+    context.status(answer.statusCode()).contentType(ContentType.JSON);
+    send(route, context, EncodedAnswer.of(answer));
   }
 
   private static void refuse(

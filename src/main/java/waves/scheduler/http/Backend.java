@@ -98,6 +98,9 @@ public interface Backend {
   /** A VM's definitions that agents have reported to this scheduler, which need not lead. */
   List<VmDefinition> definitions(String vm) throws IOException;
 
+  /** How many VMs and hosts this scheduler's ledger has. It does not wait for the loop. */
+  int siteRows();
+
   Replica replica();
 
   /** As far as this scheduler has applied the log. */

@@ -1,12 +1,13 @@
 package waves.scheduler.http;
 
+import com.google.common.io.ByteStreams;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import java.io.IOException;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.logging.EventLog;
 
-/** Bounds the requests' bodies, each alone and all together. */
+/** Bounds the requests' bodies, each alone and all together, and what is made from them. */
 final class Bodies {
   static final int MAX_BYTES = 48 << 20;
 
@@ -14,6 +15,11 @@ final class Bodies {
    * In protobuf, which is what the inventory of a region needs. One such body is taken at a time.
    */
   private static final int MAX_PROTOBUF_BYTES = 256 << 20;
+
+  private static final int MOST_KIB_IN_ALL = 128 << 10;
+
+  /** The limit on commands at once bounds what is smaller, so `pause` is never refused here. */
+  private static final int LEAST_KIB = 16;
 
   /** Only the leader parses JSON, and drops it before it plans or logs the command. */
   private static final int HEAP_A_JSON_BYTE = 3;
@@ -26,40 +32,92 @@ final class Bodies {
 
   private static final String JSON = "application/json";
 
-  private final Quota mib = new Quota(128, "MiB of requests");
+  private final long heapMib;
+  private final WorkingMemory memory;
+  private final Quota kib;
   private final Quota large = new Quota(1, "request of over 48 MiB");
-  private final HeapQuota json;
-  private final HeapQuota commands;
 
-  Bodies(long heapBytes) {
-    json = new HeapQuota(heapBytes, 0, HEAP_A_JSON_BYTE);
-    commands = new HeapQuota(heapBytes, IDLE_HEAP_MIB, HEAP_A_COMMAND_BYTE);
+  Bodies(long heapBytes, WorkingMemory memory) {
+    this.memory = memory;
+    heapMib = heapBytes >> 20;
+    kib = new Quota(Math.clamp(heapBytes / 16 >> 10, 1, MOST_KIB_IN_ALL), "KiB of requests");
   }
 
   /** Room for this request's body, to be taken before it is read. */
-  Quota.Share admit(Context context) {
-    return length(context) > MAX_BYTES ? large.take(1) : mib.take(length(context) >> 20);
+  Share admit(Context context) {
+    int length = length(context);
+    try {
+      long leastBytes = CommandSize.leastOf(length);
+      if (isProtobuf(context)) {
+        requireHeap(leastBytes, IDLE_HEAP_MIB, HEAP_A_COMMAND_BYTE);
+      } else {
+        requireHeap(leastBytes, 0, HEAP_A_JSON_BYTE);
+      }
+    } catch (HttpRefusal tooLarge) {
+      skip(context);
+      throw tooLarge;
+    }
+    String client = ApiGate.client(context);
+    if (length >> 10 < LEAST_KIB) {
+      return Share.none();
+    }
+    return length > MAX_BYTES ? large.take(client, 1) : kib.take(client, length >> 10);
   }
 
   /** Room to turn a body of JSON into a command. */
-  Quota.Share admitJson(long heapBytes) {
-    return json.take(heapBytes);
+  Share admitJson(String client, long heapBytes) {
+    requireHeap(heapBytes, 0, HEAP_A_JSON_BYTE);
+    return memory.reserve(client, heapBytes);
   }
 
-  /** Room for a command, from before it is parsed until the log has answered. */
-  Quota.Share admitCommand(long heapBytes) {
-    return commands.take(heapBytes);
+  /**
+   * Room for a command, from before it is parsed until the log has answered.
+   *
+   * @param workBytes what it takes to check or plan the command
+   */
+  Share admitCommand(String client, long heapBytes, long workBytes) {
+    requireHeap(heapBytes, IDLE_HEAP_MIB, HEAP_A_COMMAND_BYTE);
+    return memory.reserve(client, heapBytes + workBytes);
+  }
+
+  /** Refuses what needs more than one of so many parts of the heap beyond {@code keptMib}. */
+  private void requireHeap(long bytes, int keptMib, int parts) {
+    long needMib = bytes >> 20;
+    if (needMib > Math.max(0, heapMib - keptMib) / parts) {
+      throw new HttpRefusal(
+          HttpStatus.CONTENT_TOO_LARGE,
+          "This command needs about %d MiB of memory, so every scheduler needs a heap of %d MiB, and this one has %d. Raise -Xmx in WAVES_JAVA_OPTS."
+              .formatted(needMib, keptMib + parts * needMib, heapMib));
+    }
+  }
+
+  static byte[] read(Context context) {
+    var body = new byte[length(context)];
+    try {
+      ByteStreams.readFully(context.bodyInputStream(), body);
+      return body;
+    } catch (IOException e) {
+      throw cutShort(context, e);
+    }
+  }
+
+  /** Many clients read no answer until they have sent the whole body. */
+  static void skip(Context context) {
+    try {
+      ByteStreams.skipFully(context.bodyInputStream(), length(context));
+    } catch (IOException e) {
+      throw cutShort(context, e);
+    }
   }
 
   /** A sender that hangs up or falls silent halfway is no fault of this process. */
-  static byte[] read(Context context) {
-    try {
-      return context.bodyInputStream().readAllBytes();
-    } catch (IOException e) {
-      EventLog.info("request_cut_short", "user", ApiGate.caller(context).name(), "cause", e);
-      throw new HttpRefusal(
-          HttpStatus.BAD_REQUEST, "The request was cut short, and had no effect.");
-    }
+  private static HttpRefusal cutShort(Context context, IOException cause) {
+    EventLog.info("request_cut_short", "user", ApiGate.caller(context).name(), "cause", cause);
+    return new HttpRefusal(HttpStatus.BAD_REQUEST, "The request was cut short, and had no effect.");
+  }
+
+  static boolean isProtobuf(Context context) {
+    return ApiClient.PROTOBUF.equals(context.contentType());
   }
 
   /** A page on another site cannot make a browser send this type. */
@@ -75,7 +133,7 @@ final class Bodies {
     if (length < 0) {
       throw new HttpRefusal(HttpStatus.LENGTH_REQUIRED, "Send a Content-Length.");
     }
-    int most = ApiClient.PROTOBUF.equals(context.contentType()) ? MAX_PROTOBUF_BYTES : MAX_BYTES;
+    int most = isProtobuf(context) ? MAX_PROTOBUF_BYTES : MAX_BYTES;
     if (length > most) {
       throw new HttpRefusal(
           HttpStatus.CONTENT_TOO_LARGE,

@@ -11,15 +11,14 @@ import java.util.function.LongSupplier;
  * request beyond that is given a later turn. See journal/api-floods.md for the rates.
  */
 final class ClientRate {
-  /** A client that has been quiet may spend this much of its rate at once. */
-  private static final Duration BURST = Duration.ofSeconds(5);
-
   /** Large answers count against a client's rate, which they use up at this many bytes a second. */
   private static final long ANSWER_BYTES_PER_S = 32 << 20;
 
+  private static final double REFUNDED_SHARE = 0.8;
   private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final int perS;
+  private final Duration burst;
   private final String what;
   private final LongSupplier nanos;
 
@@ -27,7 +26,9 @@ final class ClientRate {
   private final Cache<String, Long> spentUntil =
       CacheBuilder.newBuilder().expireAfterWrite(Duration.ofMinutes(1)).build();
 
-  ClientRate(int perS, String what, LongSupplier nanos) {
+  /** A client that has been quiet may spend {@code burst} of its rate at once. */
+  ClientRate(int perS, Duration burst, String what, LongSupplier nanos) {
+    this.burst = burst;
     this.perS = perS;
     this.what = what;
     this.nanos = nanos;
@@ -44,8 +45,16 @@ final class ClientRate {
   }
 
   /** Charges the client for an answer, whose size is known only afterwards. */
-  synchronized void answered(String client, int bytes) {
-    spend(client, bytes * SECOND_NANOS / ANSWER_BYTES_PER_S);
+  synchronized void answered(String client, long bytes) {
+    spend(client, (long) ((double) bytes * SECOND_NANOS / ANSWER_BYTES_PER_S));
+  }
+
+  /**
+   * Gives back most of a turn that got no answer for want of a leader. The rest stays spent, or
+   * such requests would have no limit.
+   */
+  synchronized void refund(String client) {
+    spend(client, (long) (-REFUNDED_SHARE * SECOND_NANOS / perS));
   }
 
   String refusal(String client) {
@@ -59,7 +68,7 @@ final class ClientRate {
   }
 
   private long spentUntil(String client) {
-    long earliest = nanos.getAsLong() - BURST.toNanos();
+    long earliest = nanos.getAsLong() - burst.toNanos();
     return spentUntil.getIfPresent(client) instanceof Long until && until - earliest > 0
         ? until
         : earliest;

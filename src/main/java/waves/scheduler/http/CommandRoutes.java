@@ -8,6 +8,7 @@ import io.javalin.http.HttpStatus;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import waves.control.Veto;
 import waves.control.ledger.inventory.InventoryIntake;
 import waves.control.proto.Command;
@@ -20,7 +21,6 @@ import waves.planner.preview.Preview;
 import waves.planner.work.Goal;
 import waves.report.Notice;
 import waves.scheduler.api.Ack;
-import waves.scheduler.api.ApiClient;
 import waves.scheduler.api.Cpus;
 import waves.scheduler.api.HostStatus;
 import waves.scheduler.api.LedgerCopy;
@@ -51,45 +51,58 @@ final class CommandRoutes {
   Ack command(Context context) {
     return withCommand(
         context,
+        CommandSize.Measured::work,
         (protobuf, memory) -> {
-          Ack ack = log(CommandReader.read(protobuf, ApiGate.caller(context)), memory);
+          var checked = CommandReader.read(protobuf, ApiGate.caller(context));
+          Ack ack = log(ApiGate.client(context), checked, memory);
           context.status(ack.accepted() ? HttpStatus.OK : HttpStatus.CONFLICT);
           return ack;
         });
   }
 
   Preview preview(Context context) {
-    return withCommand(context, (protobuf, _) -> preview(CommandReader.readToPreview(protobuf)));
+    return withCommand(
+        context,
+        _ -> Footprint.LEDGER_OR_PLAN,
+        (protobuf, _) -> preview(ApiGate.client(context), CommandReader.readToPreview(protobuf)));
   }
 
-  private Preview preview(Command command) {
-    try (Quota.Share _ = previews.take(1)) {
+  private Preview preview(String client, Command command) {
+    try (Share _ = previews.take(client, 1)) {
       return leader.preview(command).get();
     }
   }
 
-  private <T> T withCommand(Context context, BiFunction<byte[], Quota.Share, T> serve) {
-    boolean json = !ApiClient.PROTOBUF.equals(context.contentType());
+  private <T> T withCommand(
+      Context context,
+      Function<CommandSize.Measured, Footprint> work,
+      BiFunction<byte[], Share, T> serve) {
+    boolean json = !Bodies.isProtobuf(context);
     if (json) {
       Bodies.requireJson(context);
     }
-    try (Quota.Share _ = bodies.admit(context)) {
-      byte[] body = Bodies.read(context);
-      leader.require();
-      byte[] protobuf = json ? toProtobuf(body) : body;
-      try (Quota.Share memory = bodies.admitCommand(CommandSize.ofProtobuf(protobuf))) {
+    if (!leader.leads()) {
+      Bodies.skip(context);
+      throw new HttpRefusal.NotLeader();
+    }
+    String client = ApiGate.client(context);
+    try (Share _ = bodies.admit(context)) {
+      byte[] protobuf = json ? toProtobuf(client, Bodies.read(context)) : Bodies.read(context);
+      CommandSize.Measured size = CommandSize.ofProtobuf(protobuf);
+      long workBytes = work.apply(size).bytes(backend.siteRows());
+      try (Share memory = bodies.admitCommand(client, size.heapBytes(), workBytes)) {
         return serve.apply(protobuf, memory);
       }
     }
   }
 
-  private byte[] toProtobuf(byte[] json) {
-    try (Quota.Share _ = bodies.admitJson(CommandSize.ofJson(json))) {
+  private byte[] toProtobuf(String client, byte[] json) {
+    try (Share _ = bodies.admitJson(client, CommandSize.ofJson(json))) {
       return JsonCommand.toProtobuf(json);
     }
   }
 
-  private Ack log(CommandReader.Checked checked, Quota.Share memory) {
+  private Ack log(String client, CommandReader.Checked checked, Share memory) {
     Command command = checked.command();
     InventoryIntake intake = checked.intake();
     Veto veto = Veto.NONE;
@@ -98,7 +111,7 @@ final class CommandRoutes {
       String host = command.getResolveHostOff();
       veto = new SignsOfLife().againstOff(host, leader.snapshot().addresses(host));
     } else if (command.hasEvacuate()) {
-      veto = command.getEvacuate().getAnyway() ? Veto.NONE : misfit(command);
+      veto = command.getEvacuate().getAnyway() ? Veto.NONE : misfit(client, command);
       logged.getEvacuateBuilder().clearAnyway();
       if (!veto.equals(Veto.NONE)) {
         logged.getEvacuateBuilder().clearInventory();
@@ -106,7 +119,7 @@ final class CommandRoutes {
       }
     } else if (command.hasRebalance()) {
       try {
-        logged.setRebalance(Previews.withMoves(command.getRebalance(), preview(command)));
+        logged.setRebalance(Previews.withMoves(command.getRebalance(), preview(client, command)));
       } catch (BadInput refused) {
         veto = new Veto(String.valueOf(refused.getMessage()), false);
       }
@@ -147,8 +160,8 @@ final class CommandRoutes {
   }
 
   /** Why the evacuation would not fit. None if it would, or the log has the answer. */
-  private Veto misfit(Command command) {
-    try (Quota.Share _ = plans.take(1)) {
+  private Veto misfit(String client, Command command) {
+    try (Share _ = plans.take(client, 1)) {
       Evacuate asked = command.getEvacuate();
       StatusSnapshot snapshot = asked.getBack() ? leader.snapshotOfRacks() : leader.snapshot();
       if (snapshot.actions().stream().anyMatch(one -> one.id().equals(command.getId()))) {

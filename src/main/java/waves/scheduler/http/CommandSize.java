@@ -9,7 +9,9 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import waves.control.proto.Command;
+import waves.control.proto.Evacuate;
 import waves.control.proto.Inventory;
+import waves.control.proto.Rebalance;
 import waves.site.BadInput;
 import waves.site.Json;
 
@@ -29,10 +31,24 @@ final class CommandSize {
   private static final int BYTES_A_NUMBER = 24;
   private static final int BYTES_A_JSON_TOKEN = 100;
 
+  private static final FieldDescriptor UNCHECKED =
+      Evacuate.getDescriptor().findFieldByNumber(Evacuate.ANYWAY_FIELD_NUMBER);
+
   private long heapBytes;
   private int names;
+  private Footprint work = Footprint.NONE;
+
+  /**
+   * @param work what the leader does to check or plan the command before it logs it
+   */
+  record Measured(long heapBytes, Footprint work) {}
 
   private CommandSize() {}
+
+  /** What a body of this length takes, whatever is in it. */
+  static long leastOf(int length) {
+    return (long) COPIES * length;
+  }
 
   /** For parsing the text, after which the command itself is measured. */
   static long ofJson(byte[] body) {
@@ -44,22 +60,27 @@ final class CommandSize {
     } catch (IOException e) {
       throw CommandReader.notACommand(e);
     }
-    return (long) COPIES * body.length + BYTES_A_JSON_TOKEN * tokens;
+    return leastOf(body.length) + BYTES_A_JSON_TOKEN * tokens;
   }
 
   /** Also refuses a command with too many names, or with a field that this release would ignore. */
-  static long ofProtobuf(byte[] body) {
+  static Measured ofProtobuf(byte[] body) {
     var size = new CommandSize();
     try {
       size.measure(CodedInputStream.newInstance(body), Command.getDescriptor());
     } catch (IOException e) {
       throw CommandReader.notACommand(e);
     }
-    return (long) COPIES * body.length + size.heapBytes;
+    return new Measured(leastOf(body.length) + size.heapBytes, size.work);
   }
 
   private void measure(CodedInputStream in, Descriptor type) throws IOException {
     heapBytes += BYTES_A_MESSAGE;
+    if (type.equals(Evacuate.getDescriptor())) {
+      work = Footprint.LEDGER_AND_PLAN;
+    } else if (type.equals(Rebalance.getDescriptor())) {
+      work = Footprint.LEDGER_OR_PLAN;
+    }
     for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
       FieldDescriptor field = type.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
       int wireType = WireFormat.getTagWireType(tag);
@@ -76,6 +97,8 @@ final class CommandSize {
           measure(in, field.getMessageType());
         }
         in.popLimit(outer);
+      } else if (field.equals(UNCHECKED)) {
+        work = in.readBool() ? Footprint.NONE : Footprint.LEDGER_AND_PLAN;
       } else {
         in.skipField(tag);
         if (field.isRepeated()) {

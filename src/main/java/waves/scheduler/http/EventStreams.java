@@ -43,15 +43,21 @@ final class EventStreams {
   private final Leading leader;
   private final Transport forwarder;
   private final ApiGate gate;
+  private final AnswerRoom answers;
 
-  EventStreams(Backend backend, Leading leader, Transport forwarder, ApiGate gate) {
+  /** Lines that are ready to be sent, and the index that they reach. */
+  private record Lines(EncodedAnswer encoded, long index) {}
+
+  EventStreams(
+      Backend backend, Leading leader, Transport forwarder, ApiGate gate, AnswerRoom answers) {
+    this.answers = answers;
     this.backend = backend;
     this.leader = leader;
     this.forwarder = forwarder;
     this.gate = gate;
   }
 
-  ApiRoute.Streamed serve(Context context) {
+  ApiRoute.Streamed serve(Context context) throws IOException {
     Cursor after = context.queryParam("after") instanceof String given ? Cursor.parse(given) : null;
     boolean follow = follow(context);
     Cursor last = lastEvent(context);
@@ -72,18 +78,22 @@ final class EventStreams {
     if (after != null && first.isEmpty()) {
       throw new HttpRefusal(HttpStatus.GONE, behind(from));
     }
+    Lines opening =
+        first.isEmpty() ? present(context, last) : lines(context, last.at(from), first.get());
+    Share held = answers.hold(context, opening.encoded());
     context
         .contentType(EventLine.CONTENT_TYPE)
         .header(EventLine.LAST_HEADER, Long.toString(last.index()));
     try {
-      if (follow) {
-        endIfReaderVanishes(context);
+      OutputStream out;
+      try (held) {
+        if (follow) {
+          endIfReaderVanishes(context);
+        }
+        out = new BufferedOutputStream(context.res().getOutputStream());
+        opening.encoded().writePlainTo(out);
       }
-      var out = new BufferedOutputStream(context.res().getOutputStream());
-      long position =
-          first.isEmpty()
-              ? writeSum(last, events.sum(), out)
-              : writeAll(last.at(from), first.get(), out);
+      long position = opening.index();
       stream(context, position, last, follow, out);
       out.flush();
     } catch (IOException | IllegalStateException | HttpRefusal ended) {
@@ -125,29 +135,43 @@ final class EventStreams {
       } else if (!news) {
         out.write('\n');
       }
-      position = writeAll(last.at(position), next.get(), out);
+      Lines lines = lines(context, last.at(position), next.get());
+      try (Share _ = answers.hold(context, lines.encoded())) {
+        lines.encoded().writePlainTo(out);
+      }
+      position = lines.index();
     }
   }
 
-  private static long writeAll(Cursor after, List<EventRecord> events, OutputStream out)
-      throws IOException {
-    long index = after.index();
-    for (EventRecord event : events) {
-      index = event.getIndex();
-      write(EventLine.of(after.at(index), event), out);
-    }
-    return index;
+  private Lines lines(Context context, Cursor after, List<EventRecord> events) throws IOException {
+    EncodedAnswer encoded =
+        answers.encode(
+            context,
+            out -> {
+              for (EventRecord event : events) {
+                write(EventLine.of(after.at(event.getIndex()), event), out);
+              }
+            });
+    return new Lines(encoded, events.isEmpty() ? after.index() : events.getLast().getIndex());
   }
 
-  private static long writeSum(Cursor last, EventEntries.Sum sum, OutputStream out)
-      throws IOException {
-    long epochMs = System.currentTimeMillis();
-    write(EventLine.ofStream(null, Kind.RESET, epochMs, null), out);
-    for (EventRecord event : sum.events()) {
-      write(EventLine.of(null, event), out);
+  /** It is encoded whole, or a slow reader would keep a ledger that new files have replaced. */
+  private Lines present(Context context, Cursor last) throws IOException {
+    try (Share _ = answers.reserve(context, Footprint.LISTING)) {
+      EventEntries.Sum sum = backend.events().sum();
+      long epochMs = System.currentTimeMillis();
+      EncodedAnswer encoded =
+          answers.encode(
+              context,
+              out -> {
+                write(EventLine.ofStream(null, Kind.RESET, epochMs, null), out);
+                for (EventRecord event : sum.events()) {
+                  write(EventLine.of(null, event), out);
+                }
+                write(EventLine.ofStream(last.at(sum.index()), Kind.CAUGHT_UP, epochMs, null), out);
+              });
+      return new Lines(encoded, sum.index());
     }
-    write(EventLine.ofStream(last.at(sum.index()), Kind.CAUGHT_UP, epochMs, null), out);
-    return sum.index();
   }
 
   private static void write(EventLine line, OutputStream out) throws IOException {

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import waves.site.BadInput;
@@ -33,6 +34,18 @@ final class HttpWaits {
           "No answer within "
               + limit.toSeconds()
               + " s. It may yet take effect: repeat it unchanged.");
+    } catch (InterruptedException e) {
+      throw stopping();
+    }
+  }
+
+  /** Takes permits, or refuses the request for this reason if they are not free by the deadline. */
+  static Share acquire(Semaphore from, int permits, long deadlineNanos, String busy) {
+    try {
+      if (!from.tryAcquire(permits, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+        throw new HttpRefusal(HttpStatus.TOO_MANY_REQUESTS, busy + " Try again in a moment.");
+      }
+      return new Share(() -> from.release(permits));
     } catch (InterruptedException e) {
       throw stopping();
     }

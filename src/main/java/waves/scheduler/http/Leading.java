@@ -29,8 +29,12 @@ final class Leading {
     this.backend = backend;
   }
 
+  boolean leads() {
+    return backend.log().health().state() == ReplicaHealth.State.LEADER;
+  }
+
   void require() {
-    if (backend.log().health().state() != ReplicaHealth.State.LEADER) {
+    if (!leads()) {
       throw new HttpRefusal.NotLeader();
     }
   }

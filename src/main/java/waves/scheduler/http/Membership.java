@@ -3,7 +3,6 @@ package waves.scheduler.http;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Throwables;
-import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import java.io.IOException;
@@ -17,6 +16,7 @@ import waves.site.Json;
 
 /** Changes which schedulers take part in the log, and backs that log up. */
 final class Membership {
+  private static final int MOST_REPLACEMENT_BYTES = 16 << 10;
   private static final Duration REPLACE_WAIT = Duration.ofMinutes(5);
   private static final Duration POLL_WAIT = Duration.ofSeconds(3);
 
@@ -48,7 +48,7 @@ final class Membership {
   }
 
   /** The first read proves that this scheduler leads, and so has every acknowledged command. */
-  ApiRoute.Streamed backUp(Context context) throws IOException {
+  byte[] backUp(Context context) {
     Bodies.requireJson(context);
     leader.lastEvent();
     byte[] backup;
@@ -60,8 +60,7 @@ final class Membership {
     }
     gate.refuseIfRevoked(context);
     EventLog.info("backed_up", "user", ApiGate.caller(context).name(), "bytes", backup.length);
-    context.contentType(ContentType.APPLICATION_ZIP).result(backup);
-    return new ApiRoute.Streamed();
+    return backup;
   }
 
   Replica.Members replace(Context context) throws IOException {
@@ -69,8 +68,12 @@ final class Membership {
     leader.require();
     JsonNode body;
     Address raft;
-    try (Quota.Share _ = bodies.admit(context)) {
-      body = Json.MAPPER.readTree(Bodies.read(context));
+    try (Share _ = bodies.admit(context)) {
+      byte[] json = Bodies.read(context);
+      if (json.length > MOST_REPLACEMENT_BYTES) {
+        throw new BadInput("This is not a replacement: it is too long.");
+      }
+      body = Json.MAPPER.readTree(json);
       raft = Address.parse(body.path("raft").asText());
     } catch (JsonProcessingException | IllegalArgumentException e) {
       throw new BadInput("This is not a replacement: " + e.getMessage(), e);

@@ -1,64 +1,52 @@
 package waves.scheduler.http;
 
-import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.javalin.http.HttpStatus;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 
-/** A limit on what is in hand at once. Past it a request is refused at once, and never queued. */
+/**
+ * A limit on what clients can hold for as long as they like, such as the room for an answer that is
+ * read slowly. Past it a request is refused at once. Half as much again is reserved for clients
+ * that hold nothing, so that one client cannot shut the others out.
+ */
 final class Quota {
-  private final Semaphore free;
-  private final Semaphore reserve;
-  private final Multiset<String> holders = ConcurrentHashMultiset.create();
+  private static final class Pool {
+    final int size;
+    int taken;
+
+    Pool(int size) {
+      this.size = size;
+    }
+
+    /** What is larger than the pool may have it alone. */
+    boolean hasRoomFor(int amount) {
+      return taken == 0 || amount <= size - taken;
+    }
+  }
+
+  private final Pool common;
+  private final Pool reserve;
+  private final Multiset<String> holders = HashMultiset.create();
   private final String refusal;
 
   Quota(int limit, String what) {
-    free = new Semaphore(limit);
-    reserve = new Semaphore(limit / 2);
+    common = new Pool(limit);
+    reserve = new Pool(Math.ceilDiv(limit, 2));
     refusal = "This scheduler takes " + limit + " " + what + " at once. Try again in a moment.";
   }
 
-  /** Something taken, and given back on close. */
-  final class Share implements AutoCloseable {
-    private final Runnable giveBack;
-    private CompletableFuture<?> work = CompletableFuture.completedFuture(true);
-
-    private Share(Runnable giveBack) {
-      this.giveBack = giveBack;
-    }
-
-    /** It stays taken after its close, until this work has ended too. */
-    void holdFor(CompletableFuture<?> unfinished) {
-      work = unfinished;
-    }
-
-    @Override
-    public void close() {
-      var _ = work.whenComplete((_, _) -> giveBack.run());
-    }
-  }
-
-  Share take(int amount) {
-    if (!free.tryAcquire(amount)) {
+  synchronized Share take(String client, int amount) {
+    Pool pool = common.hasRoomFor(amount) || holders.contains(client) ? common : reserve;
+    if (!pool.hasRoomFor(amount)) {
       throw new HttpRefusal(HttpStatus.TOO_MANY_REQUESTS, refusal);
     }
-    return new Share(() -> free.release(amount));
-  }
-
-  /**
-   * Takes one place for a client. Half as many places again are reserved for clients that hold
-   * none, so that one client cannot shut the others out.
-   */
-  synchronized Share takeFor(String client) {
-    Semaphore from = free.availablePermits() > 0 || holders.contains(client) ? free : reserve;
-    if (!from.tryAcquire()) {
-      throw new HttpRefusal(HttpStatus.TOO_MANY_REQUESTS, refusal);
-    }
+    pool.taken += amount;
     holders.add(client);
-    return new Share(() -> {
-      holders.remove(client);
-      from.release();
-    });
+    return new Share(() -> giveBack(client, pool, amount));
+  }
+
+  private synchronized void giveBack(String client, Pool pool, int amount) {
+    holders.remove(client);
+    pool.taken -= amount;
   }
 }

@@ -31,8 +31,13 @@ final class RequestPacer {
   /** A client that ignores Retry-After would otherwise turn quick refusals into a greater flood. */
   private static final Duration BEFORE_REFUSAL = Duration.ofSeconds(1);
 
-  private final ClientRate reads = new ClientRate(50, "reads", System::nanoTime);
-  private final ClientRate commands = new ClientRate(10, "commands", System::nanoTime);
+  private static final Duration BURST = Duration.ofSeconds(5);
+
+  private final ClientRate reads = new ClientRate(50, BURST, "reads", System::nanoTime);
+  private final ClientRate commands = new ClientRate(10, BURST, "commands", System::nanoTime);
+  private final ClientRate others =
+      new ClientRate(
+          200, BURST, "requests that need no credentials or lack them", System::nanoTime);
 
   /** The clients whose flood has been logged within the last minute. */
   private final Cache<String, Boolean> logged =
@@ -40,7 +45,7 @@ final class RequestPacer {
 
   /** Returns when the request may be served, or refuses it. */
   void await(Context context, ApiRoute.Access access) {
-    if (!isPaced(context, access)) {
+    if (!isPaced(context)) {
       return;
     }
     String client = ApiGate.client(context);
@@ -58,9 +63,16 @@ final class RequestPacer {
   }
 
   /** Charges the request's client for the size of its answer. */
-  void charge(Context context, ApiRoute.Access access, int bytes) {
-    if (access.reads() && isPaced(context, access)) {
+  void charge(Context context, long bytes) {
+    if (isPaced(context)) {
       reads.answered(ApiGate.client(context), bytes);
+    }
+  }
+
+  /** The request has had its turn, but no leader has served it, and its client has to repeat it. */
+  void refund(Context context, ApiRoute.Access access) {
+    if (isPaced(context)) {
+      pace(access).refund(ApiGate.client(context));
     }
   }
 
@@ -70,11 +82,15 @@ final class RequestPacer {
   }
 
   /** A follower has already paced the reads that it forwards. */
-  private static boolean isPaced(Context context, ApiRoute.Access access) {
-    return access != ApiRoute.Access.ANYONE && !ApiGate.isForwarded(context);
+  private static boolean isPaced(Context context) {
+    return !ApiGate.isForwarded(context);
   }
 
   private ClientRate pace(ApiRoute.Access access) {
-    return access.reads() ? reads : commands;
+    return switch (access) {
+      case ANYONE -> others;
+      case DIAGNOSE, READ, CONFIDENTIAL -> reads;
+      case STEER -> commands;
+    };
   }
 }

@@ -34,17 +34,25 @@ import waves.scheduler.api.Transport;
 import waves.scheduler.api.VmDefinition;
 import waves.scheduler.api.VmStatus;
 import waves.scheduler.http.ApiRoute.Access;
+import waves.scheduler.http.ApiRoute.Cost;
 import waves.scheduler.http.ApiRoute.Parameter;
 
-/** The table of the API's operations, with who may call each and how many at once. */
+/** The table of the API's operations, with who may call each and what it costs. */
 final class Routes {
-  private final Quota commands = new Quota(256, "commands");
-  private final Quota reads = new Quota(512, "reads");
-  private final Quota listings = new Quota(4, "reads of every VM");
-  private final Quota pages = new Quota(8, "reports");
-  private final Quota streams = new Quota(32, "readers of events");
-  private final Quota probes = new Quota(64, "health checks");
-  private final Quota joins = new Quota(256, "hosts that join");
+  private final Quota everyVm = new Quota(4, "reads of every VM");
+  private final Quota anyRead = new Quota(512, "reads");
+  private final Cost commands = new Cost(new Quota(256, "commands"), Footprint.NONE);
+  private final Cost reads = new Cost(anyRead, Footprint.NONE);
+  private final Cost history = new Cost(anyRead, Footprint.HISTORY);
+  private final Cost files = new Cost(everyVm, Footprint.NONE);
+  private final Cost listings = new Cost(everyVm, Footprint.LISTING);
+  private final Cost copies = new Cost(everyVm, Footprint.SNAPSHOT);
+  private final Cost records = new Cost(everyVm, Footprint.LEDGER_OR_PLAN);
+  private final Cost pages = new Cost(new Quota(8, "reports"), Footprint.LISTING);
+  private final Cost streams = new Cost(new Quota(32, "readers of events"), Footprint.NONE);
+  private final Cost probes = new Cost(new Quota(64, "health checks"), Footprint.NONE);
+  private final Cost joins = new Cost(new Quota(256, "hosts that join"), Footprint.NONE);
+  private final Cost backups = new Cost(new Quota(1, "backups"), Footprint.SNAPSHOT);
   private final Backend backend;
   private final Joining joining;
   private final Leading leader;
@@ -59,14 +67,15 @@ final class Routes {
       Transport forwarder,
       ApiGate gate,
       Joining joining,
+      Bodies bodies,
+      AnswerRoom answers,
       Supplier<String> processMetrics) {
     this.backend = backend;
     this.joining = joining;
     leader = new Leading(backend);
-    var bodies = new Bodies(Runtime.getRuntime().maxMemory());
     steering = new CommandRoutes(backend, leader, bodies);
     lookups = new Lookups(leader);
-    events = new EventStreams(backend, leader, forwarder, gate);
+    events = new EventStreams(backend, leader, forwarder, gate, answers);
     membership = new Membership(backend, leader, bodies, gate);
     monitoring = new MonitoringRoutes(backend, processMetrics);
   }
@@ -122,7 +131,7 @@ final class Routes {
             "A VM's last definition on each host that has reported one to this scheduler. Ask every"
                 + " scheduler, and take the latest from the VM's own host. Only for operators.",
             Access.CONFIDENTIAL,
-            listings,
+            files,
             List.of(name),
             null,
             VmDefinition[].class,
@@ -158,7 +167,7 @@ final class Routes {
         read(
             "/v1/actions",
             "The commands given, oldest first.",
-            reads,
+            history,
             Action[].class,
             _ -> leader.snapshot().actions()),
         read(
@@ -185,7 +194,7 @@ final class Routes {
         read(
             "/v1/ledger",
             "A copy of the ledger, from which `waves` of the same release plans.",
-            listings,
+            copies,
             LedgerCopy.class,
             _ -> leader.ledger()),
         read(
@@ -197,7 +206,7 @@ final class Routes {
         read(
             "/v1/night",
             "The whole record of the present evacuation, or of an earlier one.",
-            listings,
+            records,
             Night.class,
             lookups::night,
             new Parameter("evacuation", int.class, false)),
@@ -256,7 +265,7 @@ final class Routes {
             "/v1/backup",
             "A backup of the cluster, with every command that has been acknowledged.",
             Access.STEER,
-            new Quota(1, "backups"),
+            backups,
             List.of(),
             null,
             byte[].class,
@@ -301,12 +310,12 @@ final class Routes {
   private static ApiRoute read(
       String path,
       String summary,
-      Quota quota,
+      Cost cost,
       Class<?> response,
       ApiRoute.Handler handler,
       Parameter... parameters) {
     return new ApiRoute(
-        GET, path, summary, Access.READ, quota, List.of(parameters), null, response, handler);
+        GET, path, summary, Access.READ, cost, List.of(parameters), null, response, handler);
   }
 
   private ApiRoute steer(

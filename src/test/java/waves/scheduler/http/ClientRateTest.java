@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 
 class ClientRateTest {
   private long nanos = Long.MAX_VALUE - 1_000;
-  private final ClientRate pace = new ClientRate(10, "reads", () -> nanos);
+  private final ClientRate pace = new ClientRate(10, Duration.ofSeconds(5), "reads", () -> nanos);
 
   private int servedAtOnce(String client) {
     int served = 0;
@@ -36,6 +36,15 @@ class ClientRateTest {
     assertThat(pace.book("flood", Duration.ofMillis(200))).contains(Duration.ofMillis(200));
     assertThat(pace.book("flood", Duration.ofMillis(200))).isEmpty();
     assertThat(pace.book("flood", Duration.ofSeconds(1))).contains(Duration.ofMillis(300));
+  }
+
+  @Test
+  void turnsThatNoLeaderServedCostAFifth() {
+    for (int turn = servedAtOnce("waiter"); turn > 1; turn--) {
+      pace.refund("waiter");
+    }
+
+    assertThat(servedAtOnce("waiter")).isEqualTo(40);
   }
 
   @Test
