@@ -37,7 +37,7 @@ class RegionNightsTest {
     return surveyed(small, 15_000, Policies.waves(Order.GRAPH));
   }
 
-  private static Drill surveyed(Site small, int idleVms, Parts parts) {
+  static Drill surveyed(Site small, int idleVms, Parts parts) {
     List<Host> hosts = new ArrayList<>(small.hosts());
     List<Vm> all = new ArrayList<>(small.vms());
     IntStream.range(0, idleVms / 50)

@@ -56,6 +56,7 @@ import waves.control.ledger.Fleet;
 import waves.control.ledger.HeavyCommands;
 import waves.control.ledger.Journeys;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.NamedVms;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Command;
@@ -138,6 +139,7 @@ public final class Leader {
 
   private StopGate.@Nullable Hold handOver;
   private long revision = -1;
+  private long workRevision = -1;
   private long rulesRevision = -1;
   private boolean resigned;
   private double tickAtS;
@@ -223,8 +225,13 @@ public final class Leader {
 
   public void applied(long term, Entry entry, Ledger.Applied applied, double nowS) {
     leases.watchClock(nowS);
+    boolean named = NamedVms.areAllOf(entry.getCommand());
+    if (named && revision != ledger.revision() && ledger.hasInventory()) {
+      followNamed(NamedVms.of(entry.getCommand(), ledger.fleet()), nowS);
+    }
     followRevision(
-        entry.getCommand().hasDrain()
+        named
+            || entry.getCommand().hasDrain()
             || entry.getCommand().hasSteerDrain()
             || entry.hasReconcile()
             || entry.hasCommit());
@@ -268,12 +275,21 @@ public final class Leader {
     }
   }
 
+  private void followNamed(Set<String> vms, double nowS) {
+    vms.forEach(vm -> registry.check(registry.session(ledger.fleet().get(vm).host().name())));
+    var change =
+        new Dispatcher.Redirection(
+            vms, ledger.revision() - revision, ledger.workRevision() - workRevision);
+    planner.tell(dispatcher -> dispatcher.redirected(change, nowS));
+  }
+
   /** {@code local} if the entry says nothing of the guests of hosts that it does not name. */
   private void followRevision(boolean local) {
     if (revision == ledger.revision() || !ledger.hasInventory()) {
       return;
     }
     revision = ledger.revision();
+    workRevision = ledger.workRevision();
     Fleet fleet = ledger.fleet();
     flights.undecided().forEach(flight -> flight.follow(fleet));
     if (rulesRevision != ledger.rulesRevision()) {

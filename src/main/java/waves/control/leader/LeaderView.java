@@ -155,6 +155,11 @@ public final class LeaderView {
     return registry.relisting();
   }
 
+  /** How often this leader has compared some host's listing with the ledger. */
+  public long listingsChecked() {
+    return registry.checks();
+  }
+
   /** From every flow summary that has come. The ledger must have an inventory. */
   public TrafficEstimate traffic() {
     return registry.flows.latest(ledger.fleet().site());

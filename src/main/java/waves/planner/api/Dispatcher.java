@@ -27,6 +27,18 @@ public interface Dispatcher {
     REVERTED
   }
 
+  /**
+   * A command that has changed the goals of some VMs, and no settings.
+   *
+   * @param vms those that it named, with every member of their declared groups
+   * @param revisions by how much it has raised {@link ClusterView#revision}
+   * @param workRevisions the same for {@link ClusterView#workRevision}
+   */
+  record Redirection(Collection<String> vms, long revisions, long workRevisions) {}
+
+  /** Told of a {@code move} or a {@code cancel}, which it may follow without a new plan. */
+  default void redirected(Redirection change, double nowS) {}
+
   void sampled(String vm, double windowS, double dirtyBytes, double nowS);
 
   default void sampledCompression(String vm, Compression compression, double nowS) {}

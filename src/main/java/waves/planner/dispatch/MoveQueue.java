@@ -30,9 +30,14 @@ import waves.site.Vm;
 final class MoveQueue {
   static final Comparator<QueueEntry> BY_PLACE =
       Comparator.<QueueEntry, Precedence>comparing(entry -> entry.precedence)
-          .thenComparingInt(entry -> entry.place);
+          .thenComparingLong(entry -> entry.place);
 
   private static final int MOST_PRESSED = 48;
+
+  /** Side plans' units come first, then those that are put first, and from 0 the main plan's. */
+  private static final long FIRST_SIDE_PLACE = -(1L << 52);
+
+  private static final long PLACES_A_PRIORITY = 1L << 20;
 
   /** The units of one drain between one pair of halls. No line waits for another. */
   record Line(String drain, HallPair halls) {}
@@ -44,7 +49,10 @@ final class MoveQueue {
   private Map<String, Obstacle> homeless = new LinkedHashMap<>();
   private Set<String> requests = new HashSet<>();
   private Resources resources = new Resources();
-  private int firstFreePlace;
+  private long firstFreePlace;
+
+  /** How many units have been put first since the plan was adopted. */
+  private int putFirst;
 
   /** The entries of side plans. The map is copied before a change if another thread may have it. */
   private Map<String, QueueEntry> sideByVm = new HashMap<>();
@@ -66,7 +74,8 @@ final class MoveQueue {
     sideByVm = new HashMap<>();
     requests = draft.requests;
     resources = draft.resources;
-    firstFreePlace = Integer.MIN_VALUE;
+    firstFreePlace = FIRST_SIDE_PLACE;
+    putFirst = 0;
     ready = draft.lines;
     homeless = draft.homeless;
     aside.clear();
@@ -185,15 +194,39 @@ final class MoveQueue {
 
   /** Puts it ahead of all whose windows close later, or have time yet. */
   void press(QueueEntry entry) {
+    var due = Precedence.of(entry.precedence.priority(), false, false, false, entry.closesS);
+    hurry(entry, () -> entry.precedence = due);
+  }
+
+  /** Marks it urgent, and gives it the rank that the change sets. */
+  private void hurry(QueueEntry entry, Runnable change) {
     boolean wasReady = lineOf(entry).remove(entry);
     boolean wasAside = aside.remove(entry);
-    entry.precedence =
-        Precedence.of(entry.precedence.priority(), false, false, false, entry.closesS);
+    change.run();
     entry.urgent = true;
     if (wasReady || (wasAside && entry.awaitsQuiet)) {
       lineOf(entry).add(entry);
     } else if (wasAside) {
       aside.add(entry);
+    }
+  }
+
+  /**
+   * Puts it ahead of the main plan's units whose goals have a lower priority. It then waits for no
+   * quiet spell.
+   */
+  void putFirst(QueueEntry entry, int priority) {
+    // No two units may share a place, and one command gives many the same priority.
+    long place = Math.min(entry.place, -(priority + 1L) * PLACES_A_PRIORITY + putFirst++);
+    entry.goalPriority = priority;
+    hurry(entry, () -> entry.place = place);
+  }
+
+  /** The operator may have mended something, so every unit that is blocked is looked at now. */
+  void reprieve(double nowS) {
+    for (QueueEntry entry : aside.stream().filter(one -> one.blocked != null).toList()) {
+      entry.retries = entry.retries.reprieved();
+      setAside(entry, entry.waitingFor, nowS);
     }
   }
 
@@ -241,6 +274,11 @@ final class MoveQueue {
       entry.retries = Retries.NONE;
       entry.failedOn.clear();
     }
+  }
+
+  /** Whether the plan has found no way to move the VM. */
+  boolean isHomeless(String vm) {
+    return homeless.containsKey(vm);
   }
 
   boolean hasHomeless() {

@@ -71,7 +71,8 @@ final class PlannedQueue {
     int priority = plan.backlog().controls().termsOf(unit.drain()).priority();
     var entry = new QueueEntry(unit, plan.requests(unit), priority);
     Goal goal = plan.backlog().goals().get(unit.vms().getFirst().name());
-    entry.urgent = priority > 0 || unit.halls().isLocal() || (goal != null && goal.priority() > 0);
+    entry.goalPriority = goal == null ? 0 : goal.priority();
+    entry.urgent = priority > 0 || unit.halls().isLocal() || entry.goalPriority > 0;
     ImmutableMap.Builder<String, Host> unsampled = ImmutableMap.builder();
     double packedBytes = 0;
     double pagesBytes = 0;

@@ -62,7 +62,10 @@ final class QueueEntry {
   /** The time of its longest move, as last counted. */
   double longestS;
 
-  int place;
+  /** The priority of its VMs' goals, by which it has its place. */
+  int goalPriority;
+
+  long place;
   int wave;
 
   /** It is not looked at before this. */

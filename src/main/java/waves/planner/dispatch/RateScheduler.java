@@ -109,7 +109,7 @@ final class RateScheduler {
   private final Map<CommitGroup, Double> finishingSinceS = new HashMap<>();
 
   /** By pair of halls, the place in the plan of its oldest group that has yet to begin. */
-  private final Map<HallPair, Integer> turns = new HashMap<>();
+  private final Map<HallPair, Long> turns = new HashMap<>();
 
   private boolean alert;
 
@@ -330,14 +330,14 @@ final class RateScheduler {
     double price = criticalPath.rackPrice(group);
     if (!begun && !((criticality > 0 || price > 0) && mayPark-- > 0)) {
       // Pairs that share a link take turns as the plan has them, so that they end together.
-      int turn =
+      long turn =
           turns.computeIfAbsent(
               group.halls(),
               _ ->
                   queue.of(group.first().vm().name()) instanceof QueueEntry entry
                       ? entry.place
-                      : 0);
-      return new Place(group, precedence, Priority.NEW, criticality, turn);
+                      : 0L);
+      return new Place(group, precedence, Priority.NEW, criticality, (double) turn);
     }
     double cost = price + (begun ? delayCost(group) : 0);
     double rank = -Math.floor(STEPS_A_DOUBLING * Math.log(cost) / Math.log(2));

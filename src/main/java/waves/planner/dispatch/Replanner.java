@@ -16,6 +16,7 @@ import waves.planner.PlanInput;
 import waves.planner.Planner;
 import waves.planner.SeedReview;
 import waves.planner.api.ClusterView;
+import waves.planner.api.Dispatcher;
 import waves.planner.cost.Backlog;
 import waves.planner.links.LinkState;
 import waves.planner.links.SampledTraffic;
@@ -52,6 +53,19 @@ final class Replanner {
   /** A smaller cluster's plan is made too quickly for a drain to notice. */
   private static final int LARGE_VMS = 1_000;
 
+  /** A plan that commands call for waits this many times as long as the last took, or 5 s. */
+  private static final double REST_FOR_WORK = 4;
+
+  /**
+   * Commands that the queue has followed bring a plan once they have named this share of its VMs
+   * and this many, or after this long. It gives away the room of what was cancelled, and mends the
+   * forecast.
+   */
+  private static final double MOST_REDIRECTED_SHARE = 0.02;
+
+  private static final int MOST_REDIRECTED_VMS = 32;
+  private static final double LONGEST_REDIRECTED_S = 60;
+
   /**
    * A plan, with its books as they stand now.
    *
@@ -72,6 +86,7 @@ final class Replanner {
   private final OrderReview order;
   private final MoveQueue queue;
   private final SidePlans sidePlans;
+  private final Redirections redirections;
   private final CommitGroups groups;
   private final UnaryOperator<Plan> rearrange;
 
@@ -103,6 +118,13 @@ final class Replanner {
   /** That of the work which the plan in force knows. */
   private long adoptedRevision = -1;
 
+  /** A command has changed what only a plan can follow, though the revision does not show it. */
+  private boolean outrun;
+
+  /** When a plan is due for the commands that the queue has followed. */
+  private double catchUpAtS = Double.POSITIVE_INFINITY;
+
+  private double restedAtS = Double.NEGATIVE_INFINITY;
   private double startedS;
   private int plannedCompressible;
 
@@ -122,6 +144,7 @@ final class Replanner {
     order = new OrderReview(cluster, chatter);
     this.queue = queue;
     sidePlans = new SidePlans(cluster, sampler, chatter);
+    redirections = new Redirections(cluster, queue, groups, chatter);
     this.groups = groups;
   }
 
@@ -132,7 +155,13 @@ final class Replanner {
   /** Whether the plan knows the present inventory, goals and settings. */
   boolean isCurrent() {
     return current != null
-        && (isVeryLarge() ? isWhole() : revision == cluster.revision() && !(running && changed));
+        && (isVeryLarge()
+            ? isWhole()
+            : revision == cluster.revision() && !isOutrun() && !(running && changed));
+  }
+
+  private boolean isOutrun() {
+    return outrun || redirections.needsPlan();
   }
 
   /** Whether the queue has all the work, or all but what was asked for in the last moments. */
@@ -154,10 +183,37 @@ final class Replanner {
 
   /** The VM is back where it was, and has the goal that it had, so it is no new work. */
   void reverted(String vm) {
-    if (isVeryLarge() && cluster.goal(vm) instanceof Goal goal) {
-      sidePlans.ask(vm, goal);
+    if (isVeryLarge()) {
+      askAside(vm);
     }
     replan();
+  }
+
+  private void askAside(String vm) {
+    if (cluster.goal(vm) instanceof Goal goal) {
+      sidePlans.ask(vm, goal);
+    }
+  }
+
+  /** Returns whether the queue has taken the change in. If not, the next review plans for it. */
+  boolean redirected(Dispatcher.Redirection change, double nowS) {
+    if (current == null || cluster.inventory().vms().size() < LARGE_VMS) {
+      return false;
+    }
+    redirections.follow(change.vms(), current.plan);
+    queue.reprieve(nowS);
+    if (!isVeryLarge()) {
+      revision += change.revisions();
+      workRevision += change.workRevisions();
+      Backlog planned = current.plan.backlog();
+      outrun |= !planned.controls().plansLike(cluster.controls());
+      boolean many =
+          redirections.count()
+              > Math.max(MOST_REDIRECTED_VMS, MOST_REDIRECTED_SHARE * planned.goals().size());
+      double dueS = queue.hasHomeless() ? startedS + LEAST_REST_S : nowS + LONGEST_REDIRECTED_S;
+      catchUpAtS = Math.min(catchUpAtS, many ? nowS : dueS);
+    }
+    return true;
   }
 
   /** Returns the new plan, if one has just come into force. */
@@ -176,6 +232,11 @@ final class Replanner {
       queue.adopt(fresh.draft, beside, fresh.revised);
       overtaken.forEach(this::landed);
       overtaken.clear();
+      restedAtS = nowS + Math.min(REST_FOR_WORK * ageS(nowS), LEAST_REST_S);
+      List<String> dropped = redirections.followAgain(fresh.plan);
+      if (isVeryLarge()) {
+        dropped.forEach(this::askAside);
+      }
     }
     if (sorting && sampler.isSorted()) {
       sorting = false;
@@ -183,7 +244,7 @@ final class Replanner {
     }
     if (!running) {
       boolean whole = asked || hasLearned(nowS) || knowsMoreCompression(nowS);
-      if (whole || lacking || isOutdated(nowS)) {
+      if (whole || lacking || isOutdated(nowS) || mustCatchUp(nowS)) {
         start(whole, nowS);
       } else if (isOutOfOrder()) {
         start(true, nowS);
@@ -208,7 +269,8 @@ final class Replanner {
     }
     if (sideRevision != cluster.workRevision()) {
       sideRevision = cluster.workRevision();
-      sidePlans.follow(_ -> true);
+      Plan main = current.plan;
+      sidePlans.follow((vm, _) -> !redirections.hasFollowed(vm, main));
       sampler.watch();
     }
     sidePlans.begin(() -> rooms.states(chatter.byPair()));
@@ -228,7 +290,11 @@ final class Replanner {
     if (sideRevision != cluster.workRevision()) {
       sideRevision = cluster.workRevision();
       boolean waits = running && workRevision != sideRevision;
-      sidePlans.follow(goal -> waits && cluster.controls().termsOf(goal).priority() > 0);
+      sidePlans.follow((vm, goal) -> {
+        // One VM's command can give others a goal, as when it ends a drain's turn.
+        outrun |= redirections.count() > 0 && !redirections.hasFollowed(vm, main.plan);
+        return waits && cluster.controls().termsOf(goal).priority() > 0;
+      });
     }
     sidePlans.begin(() -> rooms.states(chatter.byPair()));
     return entries;
@@ -261,6 +327,10 @@ final class Replanner {
     return true;
   }
 
+  private boolean mustCatchUp(double nowS) {
+    return !isVeryLarge() && nowS >= restedAtS && (isOutrun() || nowS >= catchUpAtS);
+  }
+
   private boolean isOutOfOrder() {
     return current != null
         && !(isVeryLarge() && current.plan.units().isEmpty())
@@ -288,7 +358,10 @@ final class Replanner {
     plannedFrame = frame;
     plannedCompressible = Math.max(plannedCompressible, sampler.compressible(nowS));
     boolean learned = measured || hasLearned(nowS);
-    changed = revision != cluster.revision();
+    changed = revision != cluster.revision() || redirections.count() > 0;
+    redirections.forget();
+    outrun = false;
+    catchUpAtS = Double.POSITIVE_INFINITY;
     revision = cluster.revision();
     workRevision = cluster.workRevision();
     running = true;

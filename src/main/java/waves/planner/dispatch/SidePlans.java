@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -98,10 +98,10 @@ final class SidePlans {
   }
 
   /** Takes in these of the goals that the ledger has set since the last call. */
-  void follow(Predicate<Goal> wanted) {
+  void follow(BiPredicate<String, Goal> wanted) {
     cluster.takeNewWork((vm, goal) -> {
       planned.remove(vm);
-      if (wanted.test(goal)) {
+      if (wanted.test(vm, goal)) {
         ask(vm, goal);
       }
     });

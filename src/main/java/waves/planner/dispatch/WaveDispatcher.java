@@ -123,6 +123,14 @@ public final class WaveDispatcher implements Dispatcher {
   }
 
   @Override
+  public void redirected(Redirection change, double nowS) {
+    if (replanner.redirected(change, nowS)) {
+      changed = true;
+      interruptedCopies.forget();
+    }
+  }
+
+  @Override
   public void sampled(String vm, double windowS, double dirtyBytes, double nowS) {
     sampler.sampled(vm, windowS, dirtyBytes, nowS);
     Migration migration = groups.of(vm);

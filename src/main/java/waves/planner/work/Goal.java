@@ -41,6 +41,10 @@ public record Goal(
     return new Goal(halls, host, priority, switchS, drain);
   }
 
+  public Goal withPriority(int other) {
+    return new Goal(halls, home, other, publishedS, drain);
+  }
+
   public Goal forRequest(String name) {
     return new Goal(halls, home, priority, publishedS, name);
   }

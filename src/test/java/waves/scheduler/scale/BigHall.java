@@ -1,12 +1,15 @@
 package waves.scheduler.scale;
 
 import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import waves.site.Host;
 import waves.site.Site;
 import waves.world.World;
+import waves.world.WorldReader;
 import waves.world.generate.Generator;
 import waves.world.generate.Recipe;
 import waves.world.generate.Region;
@@ -22,6 +25,9 @@ record BigHall(int vms, int shrink) {
   /** How many hosts of a region's hall are empty, as they are late in an evacuation. */
   private static final int EMPTY_HOSTS =
       Integer.parseInt(System.getenv().getOrDefault("EMPTY_HOSTS", "0"));
+
+  /** The folder of a site to take in place of a generated hall, or empty. */
+  private static final String SITE = System.getenv().getOrDefault("SITE", "");
 
   private static final int VMS_A_HOST = 9;
   private static final int HOSTS_A_RACK = 4;
@@ -43,8 +49,10 @@ record BigHall(int vms, int shrink) {
     return EMPTY_HOSTS == 0 ? world : world.withSite(site.withHosts(hosts));
   }
 
-  World world() {
-    if (!REGION.isEmpty()) {
+  World world() throws IOException {
+    if (!SITE.isEmpty()) {
+      return WorldReader.read(Path.of(SITE)).shrink(shrink);
+    } else if (!REGION.isEmpty()) {
       List<String> sizes = Splitter.on(',').splitToList(REGION);
       return withEmptyRacks(
           new Region(Integer.parseInt(sizes.getFirst()), Integer.parseInt(sizes.getLast()))

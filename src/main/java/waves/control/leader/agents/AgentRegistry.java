@@ -26,11 +26,13 @@ import waves.control.ledger.AutostartRight;
 import waves.control.ledger.DefinitionCensus;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.ListingCheck;
+import waves.control.ledger.NamedVms;
 import waves.control.ledger.ShutOffDefinitions;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.Abort;
 import waves.control.proto.AgentState;
 import waves.control.proto.Belongs;
+import waves.control.proto.Command;
 import waves.control.proto.Cost;
 import waves.control.proto.Entry;
 import waves.control.proto.GuestState;
@@ -38,6 +40,7 @@ import waves.control.proto.Join;
 import waves.control.proto.Joined;
 import waves.control.proto.Listing;
 import waves.control.proto.Reconcile;
+import waves.control.proto.Request;
 import waves.control.proto.ToAgent;
 import waves.control.proto.Welcome;
 
@@ -96,10 +99,14 @@ public final class AgentRegistry {
   private Set<String> changedForRacks = new HashSet<>();
   private Set<String> changedForTroubles = new HashSet<>();
   private long lastRequest;
+  private long checks;
   private int hostsToCheck;
   private int guestsToCheck;
   private double announceAtS = Session.LONG_AGO;
   private Set<String> watchedHalls = Set.of();
+
+  /** The open drains, as of the last command. */
+  private List<Request> drains = List.of();
 
   /** Those that any agent has listed to this leader. */
   public final Set<Integer> streamFormats = new HashSet<>();
@@ -384,7 +391,7 @@ public final class AgentRegistry {
   /** Acts on an accepted command or a join, which may call for guests to be looked at again. */
   public void applied(Entry entry, double nowS) {
     impediments.applied(entry, nowS);
-    if (entry.hasCommand()) {
+    if (entry.hasCommand() && mayHaveLeftOthers(entry.getCommand())) {
       // It may have left shut-off VMs on their hosts, or ended that.
       sessions.values().stream()
           .filter(one -> one.sent.getShutOffGuestsCount() > 0)
@@ -409,6 +416,13 @@ public final class AgentRegistry {
         relist(session(tracked.host().name()), nextRequest());
       }
     }
+  }
+
+  /** A command that names VMs to move or to hold leaves none, unless it begins or ends a drain. */
+  private boolean mayHaveLeftOthers(Command command) {
+    List<Request> before = drains;
+    drains = List.copyOf(ledger.fleet().hostDrains().open());
+    return !NamedVms.areAllOf(command) || !drains.equals(before);
   }
 
   /** Whether it answers, and the log has taken in any listing that a command asked it for. */
@@ -494,6 +508,11 @@ public final class AgentRegistry {
     }
   }
 
+  /** How many listings have been compared with the ledger. */
+  public long checks() {
+    return checks;
+  }
+
   /** Whether this tick's share of the listings has yet to be compared with the ledger. */
   public boolean hasChecksLeft() {
     return hostsToCheck > 0;
@@ -510,6 +529,7 @@ public final class AgentRegistry {
       Session next = (toCheck.isEmpty() ? toSweep : toCheck).removeFirst();
       toSweep.remove(next);
       hostsToCheck--;
+      checks++;
       guestsToCheck -= next.listing == null ? 0 : next.listing.getGuestsCount();
       reconcile(next);
       if (Math.abs(effects.epochMs() - beganMs) >= LONGEST_CHECKING_MS) {
