@@ -22,6 +22,12 @@ final class Handover {
    */
   private static final double CLEARLY_LESS = 0.4;
 
+  /**
+   * A replica whose own work would fill more of the other's cores waits for that work, which the
+   * other would have to do too.
+   */
+  private static final double FITTING_SHARE = 0.6;
+
   /** Agents that connect or leave are seen by each replica at a slightly different time. */
   private static final long SETTLING_MS = 1_000;
 
@@ -37,10 +43,13 @@ final class Handover {
    */
   private static final long ARRIVING_MS = 5_000;
 
+  private static final double GAINED_SHARE = 0.25;
+
   private final Map<String, Integer> followersAgents = new HashMap<>();
   private int ownAgents = Integer.MAX_VALUE;
   private long arrivingUntilMs = Long.MIN_VALUE;
   private long outdoneSinceMs = Long.MAX_VALUE;
+  private int agentsWhenOutdone;
 
   /**
    * Called at every tick of a leader. Returns why it should step down now, if it should.
@@ -51,13 +60,25 @@ final class Handover {
     watchArrivals(own, followers, nowMs);
     var better =
         followers.entrySet().stream().filter(each -> outdoes(each.getValue(), own)).toList();
-    outdoneSinceMs = better.isEmpty() ? Long.MAX_VALUE : Math.min(outdoneSinceMs, nowMs);
+    if (better.isEmpty()) {
+      outdoneSinceMs = Long.MAX_VALUE;
+    } else if (!isOutdone() || better.stream().allMatch(each -> gainsOn(each.getValue(), own))) {
+      outdoneSinceMs = nowMs;
+      agentsWhenOutdone = own.getAgents();
+    }
     // A follower that is not eager is still replaying, may not stand, or has lately stepped down.
     return better.stream()
         .filter(each -> each.getValue().getEager())
         .filter(each -> hasWaitedEnough(each.getValue().getFitness(), own, nowMs))
         .findFirst()
         .map(each -> describe(each.getKey(), each.getValue().getFitness(), own));
+  }
+
+  /** Whether this leader has since made up a good part of what it lacked, so that it waits anew. */
+  private boolean gainsOn(Report better, Fitness own) {
+    int lacked = better.getFitness().getAgents() - agentsWhenOutdone;
+    return !isSicker(own, better.getFitness())
+        && own.getAgents() - agentsWhenOutdone >= GAINED_SHARE * lacked;
   }
 
   private void watchArrivals(Fitness own, Map<String, Report> followers, long nowMs) {
@@ -123,7 +144,8 @@ final class Handover {
 
   private static boolean starvesMore(Fitness one, Fitness other) {
     return one.getStarvedShare() >= STARVED_SHARE
-        && other.getStarvedShare() <= CLEARLY_LESS * one.getStarvedShare();
+        && other.getStarvedShare() <= CLEARLY_LESS * one.getStarvedShare()
+        && (other.getCores() == 0 || one.getUsedCores() <= FITTING_SHARE * other.getCores());
   }
 
   private static boolean lacksManyAgents(Fitness one, Fitness other) {

@@ -410,7 +410,11 @@ public final class RatisLog implements ReplicatedLog {
       revocations.shutOut();
       peers.follow(guard.members());
       vitals.tick(
-          raft.logEnd().getIndex(), raft.syncedIndex(), listener.agentsHeard(), PeerHealth.nowMs());
+          raft.logEnd().getIndex(),
+          raft.syncedIndex(),
+          listener.agentsHeard(),
+          OwnWork.soFar(),
+          PeerHealth.nowMs());
       tenure.review(peers.refusedTerm(), guard.takesPart());
       AppendLinks links = raft.appendLinks();
       links.review(raft, peerHealth);

@@ -1,7 +1,6 @@
 package waves.scheduler.raft;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 import waves.scheduler.raft.wire.Fitness;
@@ -24,11 +23,11 @@ final class Vitals {
    */
   private static final long MOST_LATE_MS = 2 * Tenure.TICK_MS;
 
+  private record Tick(long atMs, OwnWork work, long starvedMs) {}
+
   private final Deque<Long> stallsAtMs = new ArrayDeque<>();
-  private final long[] lateMs = new long[TICKS_KEPT];
-  private int ticks;
+  private final Deque<Tick> ticks = new ArrayDeque<>();
   private long startedMs = Long.MAX_VALUE;
-  private long tickedMs = Long.MAX_VALUE;
 
   /** How far the log was synced at the last tick, or null if all of it was. */
   private @Nullable Long waitingAtIndex;
@@ -37,19 +36,24 @@ final class Vitals {
   private volatile Fitness latest = Fitness.getDefaultInstance();
 
   /** Called at every tick, from one thread. */
-  void tick(long logEndIndex, long syncedIndex, int agents, long nowMs) {
-    long late = tickedMs > nowMs ? 0 : nowMs - tickedMs - Tenure.TICK_MS;
-    lateMs[ticks++ % TICKS_KEPT] = Math.clamp(late, 0, MOST_LATE_MS);
-    tickedMs = nowMs;
+  void tick(long logEndIndex, long syncedIndex, int agents, OwnWork work, long nowMs) {
+    Tick last = ticks.isEmpty() ? new Tick(nowMs, work, 0) : ticks.getLast();
+    long late = nowMs - last.atMs - Tenure.TICK_MS;
+    long pausedMs = work.pausedMs() - last.work.pausedMs();
+    ticks.add(new Tick(nowMs, work, Math.clamp(late - pausedMs, 0, MOST_LATE_MS)));
+    Tick first = ticks.size() > TICKS_KEPT ? ticks.removeFirst() : ticks.getFirst();
     startedMs = Math.min(startedMs, nowMs);
     watchDisk(logEndIndex, syncedIndex, late < Tenure.TICK_MS / 2, nowMs);
-    long allLateMs = Arrays.stream(lateMs).sum();
+    long allLateMs = ticks.stream().mapToLong(Tick::starvedMs).sum();
     latest =
         Fitness.newBuilder()
             .setAgents(agents)
             .addAllStallAgesMs(stallsAtMs.stream().map(atMs -> nowMs - atMs).toList())
             .setWatchedMs(Math.min(nowMs - startedMs, STALLS_KEPT_MS))
             .setStarvedShare((double) allLateMs / (allLateMs + TICKS_KEPT * Tenure.TICK_MS))
+            .setCores(work.cores())
+            .setUsedCores(
+                (double) (work.cpuMs() - first.work.cpuMs()) / Math.max(1, nowMs - first.atMs))
             .build();
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.LongToIntFunction;
 import org.junit.jupiter.api.Test;
@@ -16,8 +17,22 @@ class HandoverTest {
   private static final long NEVER = -1;
   private static final LongPredicate ALWAYS = _ -> true;
 
-  /** When a machine has a CPU, when its disk syncs, and how many agents it hears. */
-  private record Host(LongPredicate runs, LongPredicate syncs, LongToIntFunction agents) {
+  private static final OwnWork IDLE = new OwnWork(0, 0, 2);
+
+  /** When a machine has a CPU, when its disk syncs, how many agents it hears, and what it does. */
+  private record Host(
+      LongPredicate runs,
+      LongPredicate syncs,
+      LongToIntFunction agents,
+      LongFunction<OwnWork> work) {
+    Host(LongPredicate runs, LongPredicate syncs, LongToIntFunction agents) {
+      this(runs, syncs, agents, _ -> IDLE);
+    }
+
+    Host doing(LongFunction<OwnWork> given) {
+      return new Host(runs, syncs, agents, given);
+    }
+
     Host(LongPredicate runs, LongPredicate syncs, int agents) {
       this(runs, syncs, _ -> agents);
     }
@@ -44,6 +59,29 @@ class HandoverTest {
 
     assertThat(outcome.atMs).isBetween(1_000L, 4_000L);
     assertThat(outcome.reason).startsWith("it waits for a CPU");
+  }
+
+  @Test
+  void aLeaderStaysThroughItsOwnCollectorsPauses() {
+    Host collecting = STARVED.doing(ms -> new OwnWork(ms, ms / 100 * 90, 32));
+
+    assertThat(play(collecting, SOUND.doing(_ -> new OwnWork(0, 0, 32)), true).atMs)
+        .isEqualTo(NEVER);
+  }
+
+  @Test
+  void aLeaderWhoseOwnWorkFillsItsCoresMakesWayOnlyForALargerMachine() {
+    Host busy = STARVED.doing(ms -> new OwnWork(ms * 18 / 10, 0, 2));
+
+    assertThat(play(busy, SOUND, true).atMs).isEqualTo(NEVER);
+    assertThat(play(busy, SOUND.doing(_ -> new OwnWork(0, 0, 8)), true).reason)
+        .startsWith("it waits for a CPU");
+  }
+
+  @Test
+  void aLeaderStaysForAsLongAsItIsCatchingUpWithItsAgents() {
+    assertThat(play(dialledOver(70_000, 18_000), dialledOver(7_000, 18_000), true).atMs)
+        .isEqualTo(NEVER);
   }
 
   @Test
@@ -110,8 +148,8 @@ class HandoverTest {
     var handover = new Handover();
     for (long nowMs = 0; nowMs < 120_000; nowMs += Tenure.TICK_MS) {
       long beingSynced = nowMs / syncMs * syncMs;
-      leader.tick(nowMs, beingSynced - syncMs, 100, nowMs);
-      follower.tick(beingSynced, beingSynced - syncMs, 100, nowMs);
+      leader.tick(nowMs, beingSynced - syncMs, 100, IDLE, nowMs);
+      follower.tick(beingSynced, beingSynced - syncMs, 100, IDLE, nowMs);
       Report report = Report.newBuilder().setEager(true).setFitness(follower.latest()).build();
 
       assertThat(handover.reason(leader.latest(), Map.of("s2", report), nowMs)).isEmpty();
@@ -155,7 +193,7 @@ class HandoverTest {
         return false;
       }
       dueMs = nowMs + Tenure.TICK_MS;
-      vitals.tick(nowMs + 1, syncedIndex, host.agents.applyAsInt(nowMs), nowMs);
+      vitals.tick(nowMs + 1, syncedIndex, host.agents.applyAsInt(nowMs), host.work.apply(nowMs), nowMs);
       return true;
     }
   }
