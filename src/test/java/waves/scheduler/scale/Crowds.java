@@ -16,6 +16,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
@@ -42,6 +44,7 @@ final class Crowds {
   private final Map<String, Long> firstBytes = new HashMap<>();
   private final Map<String, Long> pauseEnds = new HashMap<>();
   private final List<Double> pausesS = new ArrayList<>();
+  private final NavigableSet<Long> landingsNanos = new TreeSet<>();
   private int churned;
   private double leasedBytes;
   private long countedNanos = System.nanoTime();
@@ -147,6 +150,17 @@ final class Crowds {
     return churned;
   }
 
+  /** When guests have run at their destinations since then, by {@link System#nanoTime}. */
+  synchronized List<Long> landingsSince(long nanos) {
+    return List.copyOf(landingsNanos.tailSet(nanos));
+  }
+
+  synchronized void awaitLanding(long sinceNanos) throws InterruptedException {
+    while (landingsNanos.ceiling(sinceNanos) == null) {
+      wait();
+    }
+  }
+
   /** The pauses that have ended since the last call. */
   synchronized List<Double> takePausesS() {
     List<Double> taken = new ArrayList<>(pausesS);
@@ -157,6 +171,7 @@ final class Crowds {
   private synchronized void hear(int index, String[] words) {
     switch (words[0]) {
       case "churned" -> churned++;
+      case "lands" -> landingsNanos.add(Long.parseLong(words[2]) + aheadNanos[index]);
       case "sends" ->
           firstBytes.putIfAbsent(words[1], Long.parseLong(words[2]) + aheadNanos[index]);
       case "stops", "runs" -> {

@@ -22,7 +22,11 @@ record Ground(ClusterFile cluster, Path folder) {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   static Ground onLoopback(Path folder) throws IOException {
-    return new Ground(new LocalCluster(folder, 3).file, folder);
+    return onLoopback(folder, 3);
+  }
+
+  static Ground onLoopback(Path folder, int schedulers) throws IOException {
+    return new Ground(new LocalCluster(folder, schedulers).file, folder);
   }
 
   /** One scheduler on each machine, under the authority of which every machine has a copy. */

@@ -144,6 +144,10 @@ final class Keeper {
             "--data=" + own.resolve("data"),
             "--runtime=" + own.resolve("run"),
             "--counters=http://127.0.0.1:" + counters.getAddress().getPort() + "/");
+    if (System.getenv("SCHEDULER_CORES") instanceof String lists) {
+      int index = ground.cluster().schedulers().indexOf(ground.cluster().scheduler(id));
+      command.command().addAll(0, List.of("taskset", "-c", lists.split(" ", -1)[index]));
+    }
     Redirect log = Redirect.appendTo(ground.folder().resolve(id + ".log").toFile());
     Process started = command.redirectErrorStream(true).redirectOutput(log).start();
     var _ = started.onExit().thenAccept(this::failUnlessKilled);

@@ -45,19 +45,22 @@ import waves.world.VirtualSwitches;
  */
 final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToScheduler> {
   private static final long NEW_GUEST_BYTES = 4L << 30;
+  private static final Map<String, String> ADDRESSES = Map.of("*", "127.0.0.1:1");
 
   private final Crowd crowd;
   private final Host host;
   private final SSLContext tls;
   private final ClusterFile cluster;
   private final Set<Long> inHall = new HashSet<>();
-  private final HostAgent agent;
+  private final Set<Long> neverResumed = new HashSet<>();
   private final Map<String, Connection<ToScheduler>> lines = new ConcurrentHashMap<>();
   private final Map<String, Guest> guests = new LinkedHashMap<>();
   private final Map<Long, FluidCopy> copies = new HashMap<>();
   private final List<Redialer> redialers = new CopyOnWriteArrayList<>();
   private @Nullable Future<?> alarm;
+  private volatile HostAgent agent;
   private long term;
+  private volatile DialPriority need = DialPriority.IDLE;
   private int created;
   private double sampledToS = Double.NaN;
 
@@ -67,8 +70,23 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
     this.cluster = cluster;
     this.crowd = crowd;
     vms.forEach(vm -> house(vm.name(), vm.memoryBytes(), vm.vcpus(), GuestState.RUNNING));
-    long nonce = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-    agent = new HostAgent(host.name(), nonce, Map.of("*", "127.0.0.1:1"), false, this);
+    agent = new HostAgent(host.name(), nonce(), ADDRESSES, false, this);
+  }
+
+  private static long nonce() {
+    return ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+  }
+
+  /** As a real agent does, it joins as a new incarnation over the connections that it has. */
+  @Override
+  public void logWentBack() {
+    soon(_ -> {
+      copies.clear();
+      inHall.clear();
+      crowd.senders.remove(this);
+      agent = new HostAgent(host.name(), nonce(), ADDRESSES, false, this);
+      start();
+    });
   }
 
   void start() {
@@ -100,7 +118,7 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
               null,
               to.agent(),
               Connection.handler(ToAgent.parser(), this),
-              DialPriority.IDLE));
+              need));
     }
   }
 
@@ -205,8 +223,7 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
   public void sample(String vm, double windowS) {
     double memoryBytes =
         (double) guests.getOrDefault(vm, Guest.getDefaultInstance()).getMemoryBytes();
-    var _ =
-        crowd.after(
+        after(
             windowS,
             nowS ->
                 agent.sampled(
@@ -249,8 +266,7 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
     house(attempt, GuestState.PAUSED);
     crowd.tell("stops", attempt.getId());
     double finalS = copy(attempt).stop(crowd.nowS());
-    var _ =
-        crowd.after(
+        after(
             finalS,
             nowS -> {
               if (copies.containsKey(attempt.getId())) {
@@ -272,11 +288,12 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
 
   @Override
   public void release(Attempt attempt, boolean resume) {
-    resume(attempt);
+    run(attempt);
   }
 
   @Override
   public void receive(Attempt attempt) {
+    neverResumed.add(attempt.getId());
     house(attempt, GuestState.PAUSED);
     soon(nowS -> agent.prepared(attempt.getId(), nowS));
   }
@@ -285,11 +302,23 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
   public void inspect(Attempt attempt) {
     Guest guest = guests.get(attempt.getVm());
     GuestState state = guest == null ? GuestState.ABSENT : guest.getState();
-    soon(nowS -> agent.inspected(attempt.getId(), Holding.own(state), nowS));
+    soon(nowS -> {
+      if (neverResumed.contains(attempt.getId())) {
+        agent.neverResumed(attempt.getId());
+      }
+      agent.inspected(attempt.getId(), Holding.own(state), nowS);
+    });
   }
 
   @Override
   public void resume(Attempt attempt) {
+    if (neverResumed.remove(attempt.getId())) {
+      crowd.tell("lands", attempt.getId());
+    }
+    run(attempt);
+  }
+
+  private void run(Attempt attempt) {
     crowd.resumed(attempt);
     crowd.tell("runs", attempt.getId());
     house(attempt, GuestState.RUNNING);
@@ -298,6 +327,7 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
 
   @Override
   public void destroy(Attempt attempt) {
+    neverResumed.remove(attempt.getId());
     guests.remove(attempt.getVm());
     soon(nowS -> agent.carriedOut(attempt.getId(), HypervisorAnswer.DONE, nowS));
   }
@@ -331,13 +361,23 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
   }
 
   private void soon(DoubleConsumer event) {
+    after(0, event);
+  }
+
+  /** What an earlier incarnation has asked for comes to nothing. */
+  private void after(double delayS, DoubleConsumer event) {
+    HostAgent asker = agent;
     var _ =
         crowd.after(
-            0,
+            delayS,
             nowS -> {
-              event.accept(nowS);
-              DialPriority need = DialPriority.of(agent.holdsStoppedGuest(), !agent.idle());
-              redialers.forEach(redialer -> redialer.setNeed(need));
+              if (asker.equals(agent)) {
+                event.accept(nowS);
+              }
+              if (agent.joined()) {
+                need = DialPriority.of(agent.holdsStoppedGuest(), !agent.idle());
+                redialers.forEach(redialer -> redialer.setNeed(need));
+              }
             });
   }
 }
