@@ -7,8 +7,11 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.channels.ServerSocketChannel;
+import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -20,6 +23,7 @@ import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContextBuilder;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslProvider;
 import org.apache.ratis.thirdparty.io.netty.util.ReferenceCountUtil;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.net.DescriptorBudget.Use;
@@ -42,7 +46,11 @@ public final class Acceptor implements Closeable {
   /** A crowd that is turned away dials again and again, and would fill the log. */
   private final RateLimiter logLines = RateLimiter.create(LOG_LINES_PER_S);
 
+  private final ExecutorService writer =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("chains").factory());
+
   private HandshakeQueue handshakes;
+  private @Nullable Path verifiedChains;
 
   /** Binds the port. Peers wait in the backlog until {@link #start}. */
   public Acceptor(Address address, int maxConnections) throws IOException {
@@ -73,12 +81,21 @@ public final class Acceptor implements Closeable {
     return this;
   }
 
+  /** Keeps in this file which certificates have been verified, for quicker handshakes later. */
+  public Acceptor rememberingIn(Path file) {
+    verifiedChains = file;
+    return this;
+  }
+
   /** Starts serving. A peer past the connection limit is closed at once. */
   public void start(Credentials own, Predicate<Identity> accepted, SecureSocket.Handler handler)
       throws IOException {
     SslContext context =
         SslContextBuilder.forServer(own.keyManager())
-            .trustManager(own.trustManager(accepted))
+            .trustManager(
+                verifiedChains == null
+                    ? own.trustManager(accepted)
+                    : own.trustManager(accepted, verifiedChains, writer))
             .clientAuth(ClientAuth.REQUIRE)
             .protocols(Credentials.parameters().getProtocols())
             .sslProvider(SslProvider.OPENSSL)
@@ -91,6 +108,7 @@ public final class Acceptor implements Closeable {
   public void close() {
     SecureSocket.closeQuietly(server);
     open.forEach(SecureSocket::closeQuietly);
+    writer.shutdownNow();
   }
 
   private void accept(SslContext context, SecureSocket.Handler handler) {

@@ -15,6 +15,7 @@ import java.security.PrivateKey;
 import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import javax.net.ssl.KeyManager;
@@ -209,6 +210,12 @@ public final class Credentials {
   /** For libraries that build their own context. */
   public X509TrustManager trustManager(Predicate<Identity> accepted) {
     return new IdentityTrust(authority, accepted, this::revoked);
+  }
+
+  /** The same for a server that keeps {@link VerifiedChains} in this file. */
+  X509TrustManager trustManager(Predicate<Identity> accepted, Path verified, Executor writer) {
+    var remembering = new VerifiedChains(authority, key().getEncoded(), verified, writer);
+    return new IdentityTrust(remembering, accepted, this::revoked);
   }
 
   /** Whether these certificates, as PEM, would let their holder in as this owner. */

@@ -80,7 +80,9 @@ public final class Scheduler implements AutoCloseable {
     parts.push(acceptor);
     var driver = new CoreDriver(config, meters, failure::complete);
     parts.push(driver);
-    acceptor.handshakesIn(driver.handshakes());
+    acceptor
+        .handshakesIn(driver.handshakes())
+        .rememberingIn(replica.dataFolder().resolve(replica.id()).resolve("verified-agents"));
     acceptor.start(
         replica.credentials(),
         peer -> peer.role() == Role.AGENT,
