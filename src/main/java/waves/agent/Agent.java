@@ -1,5 +1,7 @@
 package waves.agent;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -18,6 +20,7 @@ import waves.agent.stream.StreamWarmUp;
 import waves.control.proto.HostDescription;
 import waves.net.Address;
 import waves.net.Credentials;
+import waves.net.DialPriority;
 import waves.net.Identity;
 
 /**
@@ -29,11 +32,15 @@ public final class Agent implements Closeable {
   private static final Duration ATTACH_RETRY = Duration.ofMillis(500);
   private static final Duration LATE_WARM_UP = Duration.ofSeconds(2);
 
+  /** An agent that cannot attach again by then hangs up, so that its host is seen to be silent. */
+  private static final Duration CONNECTIONS_KEPT = Duration.ofSeconds(2);
+
   private final AgentConfig config;
   private final HostDescription description;
   private final StreamSettings settings;
   private final StreamServer streams;
   private @Nullable SflowCollector collector;
+  private @Nullable Schedulers schedulers;
   private boolean warm;
 
   /** Takes the stream port first, so that an agent started twice leaves the first one alone. */
@@ -79,38 +86,66 @@ public final class Agent implements Closeable {
   private void serve(Map<String, String> addresses, Deputy deputy)
       throws IOException, InterruptedException {
     Incarnation.End end = Incarnation.End.START_OVER;
-    Schedulers earlier = null;
-    while (end == Incarnation.End.START_OVER) {
-      var lost = new CompletableFuture<Boolean>();
-      Hypervisor hypervisor = attach(lost);
-      boolean awaited = mayHoldStoppedGuest(hypervisor);
-      warmUpOnce(hypervisor, awaited);
-      var loop = new AgentLoop(config.clock());
-      var schedulers = new Schedulers(config, description, settings.credentials(), loop, awaited);
-      if (earlier != null) {
-        schedulers.takeOver(earlier);
+    try {
+      while (end != Incarnation.End.SUPERSEDED) {
+        end = incarnate(addresses, deputy);
       }
-      earlier = schedulers;
-      try (var incarnation =
-          new Incarnation(
-              config.host(),
-              addresses,
-              settings,
-              streams,
-              hypervisor,
-              loop,
-              schedulers,
-              deputy,
-              config.onResume(),
-              config.checks())) {
-        lost.thenRun(incarnation::lostHypervisor);
-        schedulers
-            .anotherCluster()
-            .thenRun(() -> incarnation.startOverUnsettled("the schedulers are a new cluster"));
-        feedFlows(loop);
-        end = incarnation.run();
+    } finally {
+      if (schedulers != null) {
+        schedulers.close();
       }
     }
+  }
+
+  private Incarnation.End incarnate(Map<String, String> addresses, Deputy deputy)
+      throws IOException, InterruptedException {
+    var lost = new CompletableFuture<Boolean>();
+    Hypervisor hypervisor = attach(lost);
+    boolean awaited = mayHoldStoppedGuest(hypervisor);
+    warmUpOnce(hypervisor, awaited);
+    var loop = new AgentLoop(config.clock());
+    Uplink uplink = connect(loop, DialPriority.of(awaited, false));
+    Schedulers connected = requireNonNull(schedulers);
+    Incarnation.End end;
+    try (var incarnation =
+        new Incarnation(
+            config.host(),
+            addresses,
+            settings,
+            streams,
+            hypervisor,
+            loop,
+            uplink,
+            deputy,
+            config.onResume(),
+            config.checks())) {
+      lost.thenRun(incarnation::lostHypervisor);
+      connected.onAnotherCluster(
+          () -> incarnation.startOverUnsettled("the schedulers are a new cluster"));
+      feedFlows(loop);
+      end = incarnation.run();
+    }
+    if (end == Incarnation.End.JOIN_AGAIN) {
+      connected.keepFor(CONNECTIONS_KEPT);
+    } else {
+      connected.close();
+    }
+    return end;
+  }
+
+  /** Takes over the last incarnation's connections if they have been kept, and otherwise dials. */
+  private Uplink connect(AgentLoop loop, DialPriority need) {
+    Schedulers earlier = schedulers;
+    if (earlier != null && earlier.serve(loop).orElse(null) instanceof Uplink kept) {
+      kept.setNeed(need);
+      return kept;
+    }
+    var fresh = new Schedulers(config, description, settings.credentials(), need);
+    if (earlier != null) {
+      fresh.takeOver(earlier);
+    }
+    schedulers = fresh;
+    return fresh.serve(loop).orElseThrow();
   }
 
   private void feedFlows(AgentLoop loop) {

@@ -98,6 +98,11 @@ final class Deputy implements Closeable {
     List.copyOf(out).forEach(this::dismiss);
   }
 
+  /** Whether some guest is stopped, or about to be, and its attempt is not yet {@code READY}. */
+  boolean coversAny() {
+    return !out.isEmpty();
+  }
+
   double dueAtS() {
     return out.isEmpty() ? Double.POSITIVE_INFINITY : beatAtS;
   }

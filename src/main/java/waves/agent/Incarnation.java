@@ -57,6 +57,8 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   /** Why an incarnation ended. */
   enum End {
     START_OVER,
+    /** Only the log has changed, so the next incarnation can use the same connections. */
+    JOIN_AGAIN,
     SUPERSEDED
   }
 
@@ -81,6 +83,7 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   private final AgentSeeds seeds;
   private final Optional<DiskIndexer> indexer;
   private double lostAtS = Double.POSITIVE_INFINITY;
+  private double wentBackAtS = Double.POSITIVE_INFINITY;
   private boolean superseded;
   private final List<Thread> watches = new ArrayList<>();
 
@@ -146,7 +149,10 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
       collectIfDue(clock.nowS());
     }
     deputy.dismissAll();
-    return superseded ? End.SUPERSEDED : End.START_OVER;
+    if (superseded) {
+      return End.SUPERSEDED;
+    }
+    return lostAtS == Double.POSITIVE_INFINITY ? End.JOIN_AGAIN : End.START_OVER;
   }
 
   private void collectIfDue(double nowS) {
@@ -184,16 +190,22 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
 
   @Override
   public void logWentBack() {
-    startOverUnsettled("the schedulers' log may have gone back, as after a restore");
+    LOG.warn("the schedulers' log may have gone back, as after a restore");
+    wentBackAtS = Math.min(wentBackAtS, clock.nowS());
   }
 
   /**
    * Only this incarnation can say that it never resumed a guest, so it outlives its hypervisor
    * until the log has settled those. It never attaches again: a frozen agent that had been replaced
    * would then carry out stale commands.
+   *
+   * <p>A log that has gone back settles nothing of this incarnation's, and stopped guests wait for
+   * the next one. Only a final copy is waited for, since its source can still resume that guest.
    */
   private double endAtS() {
-    return neverResumed.isEmpty() ? lostAtS + LINGER_S : Double.POSITIVE_INFINITY;
+    return Math.min(
+        neverResumed.isEmpty() ? lostAtS + LINGER_S : Double.POSITIVE_INFINITY,
+        wentBackAtS + (deputy.coversAny() ? LINGER_S : 0));
   }
 
   @Override

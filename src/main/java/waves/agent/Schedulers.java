@@ -1,20 +1,21 @@
 package waves.agent;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.ImmutableTable;
 import com.google.common.collect.Table;
 import com.google.common.collect.Tables;
 import com.google.common.collect.TreeBasedTable;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,26 +31,23 @@ import waves.net.Redialer;
 import waves.net.Revocations;
 
 /** A connection to every scheduler, so that a new leader or a decision needs no dialling. */
-final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToScheduler> {
+final class Schedulers implements AutoCloseable, Connection.Listener<ToAgent, ToScheduler> {
   private static final Logger LOG = LoggerFactory.getLogger(Schedulers.class);
   private static final int MAX_SCHEDULERS = 64;
-  private static final int MAX_UNHANDLED = 64;
 
-  private final AgentLoop loop;
   private final Prober prober;
   private final AgentConfig config;
   private final HostDescription description;
   private final Credentials credentials;
   private final Map<String, Redialer> redialers = new HashMap<>();
   private final Map<String, Connection<ToScheduler>> open = new ConcurrentHashMap<>();
-  private final Map<Connection<ToScheduler>, ToScheduler> published = new ConcurrentHashMap<>();
 
   /** By scheduler, and then by who said so. The next incarnation takes it over. */
   private final Table<String, String, Address> announced = TreeBasedTable.create();
 
-  private final Semaphore unhandled = new Semaphore(MAX_UNHANDLED);
-  private Uplink.@Nullable Listener listener;
-  private final CompletableFuture<Boolean> anotherCluster = new CompletableFuture<>();
+  private Runnable onAnotherCluster = () -> {};
+  private boolean anotherCluster;
+  private volatile @Nullable IncarnationUplink user;
   private List<Long> founders = List.of();
   private DialPriority need;
   private boolean closed;
@@ -58,10 +56,8 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
       AgentConfig config,
       HostDescription description,
       Credentials credentials,
-      AgentLoop loop,
-      boolean guestStopped) {
-    need = guestStopped ? DialPriority.STOPPED_GUEST : DialPriority.IDLE;
-    this.loop = loop;
+      DialPriority need) {
+    this.need = need;
     prober = new Prober(config.localAddress());
     this.config = config;
     this.description = description;
@@ -69,37 +65,29 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
     config.cluster().schedulers().forEach(scheduler -> dial(scheduler.id(), scheduler.agent()));
   }
 
-  @Override
-  public void listen(Uplink.Listener given) {
-    listener = given;
+  /** Gives the connections to a new incarnation. Empty if they have been closed. */
+  synchronized Optional<Uplink> serve(AgentLoop loop) {
+    if (closed) {
+      return Optional.empty();
+    }
+    user = new IncarnationUplink(this, open, loop);
+    return Optional.of(user);
   }
 
-  @Override
-  public void send(String scheduler, ToScheduler message) {
-    Connection<ToScheduler> connection = open.get(scheduler);
-    if (connection != null) {
-      connection.send(message);
+  /** Keeps the connections for the next incarnation, but only if it begins in time. */
+  synchronized void keepFor(Duration patience) {
+    IncarnationUplink last = user;
+    CompletableFuture.delayedExecutor(patience.toMillis(), TimeUnit.MILLISECONDS)
+        .execute(() -> closeIfStillOf(last));
+  }
+
+  private synchronized void closeIfStillOf(@Nullable IncarnationUplink last) {
+    if (Objects.equals(user, last)) {
+      close();
     }
   }
 
-  @Override
-  public void broadcast(ToScheduler message) {
-    open.values().forEach(connection -> connection.send(message));
-  }
-
-  @Override
-  @SuppressWarnings("ReferenceEquality")
-  public void publish(ToScheduler message) {
-    published.keySet().retainAll(open.values());
-    for (Connection<ToScheduler> connection : open.values()) {
-      if (published.put(connection, message) != message) {
-        connection.send(message);
-      }
-    }
-  }
-
-  @Override
-  public synchronized void setNeed(DialPriority now) {
+  synchronized void setNeed(DialPriority now) {
     if (now != need) {
       need = now;
       redialers.values().forEach(redialer -> redialer.setNeed(now));
@@ -141,25 +129,13 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
       return;
     }
     try {
-      unhandled.acquire();
+      if (user instanceof IncarnationUplink uplink) {
+        uplink.deliver(connection.peer().name(), message);
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       connection.close();
-      return;
     }
-    loop.post((core, nowS) -> {
-      unhandled.release();
-      if (message.hasLetter()) {
-        requireNonNull(listener).received(message.getLetter());
-      } else if (message.hasCpuQuestion()) {
-        requireNonNull(listener)
-            .asked(
-                message.getCpuQuestion(),
-                answer -> connection.send(ToScheduler.newBuilder().setCpuAnswer(answer).build()));
-      } else {
-        core.received(connection.peer().name(), message, nowS);
-      }
-    });
   }
 
   @Override
@@ -174,9 +150,12 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
     redialers.values().forEach(Redialer::close);
   }
 
-  /** Completes if the schedulers have been made anew, and so know nothing of this incarnation. */
-  CompletableFuture<Boolean> anotherCluster() {
-    return anotherCluster;
+  /** Sets what to do if the schedulers have been made anew, and so know nothing of this host. */
+  synchronized void onAnotherCluster(Runnable action) {
+    onAnotherCluster = action;
+    if (anotherCluster) {
+      action.run();
+    }
   }
 
   private void renew(String certificates) {
@@ -184,8 +163,9 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
       credentials.renew(certificates);
       LOG.info(
           "renewed its certificate until={}", credentials.certificate().getNotAfter().toInstant());
-      broadcast(
-          ToScheduler.newBuilder().setCertified(Credentials.describe(credentials.chain())).build());
+      var certified =
+          ToScheduler.newBuilder().setCertified(Credentials.describe(credentials.chain())).build();
+      open.values().forEach(connection -> connection.send(certified));
     } catch (IOException | GeneralSecurityException e) {
       LOG.warn("cannot store its renewed certificate cause=\"{}\"", e.toString());
     }
@@ -201,10 +181,11 @@ final class Schedulers implements Uplink, Connection.Listener<ToAgent, ToSchedul
   private synchronized void noteCluster(List<Long> heard) {
     if (founders.isEmpty()) {
       founders = heard;
-    } else if (!heard.isEmpty() && Collections.disjoint(founders, heard)) {
+    } else if (!anotherCluster && !heard.isEmpty() && Collections.disjoint(founders, heard)) {
       // The new cluster says which agents are its own.
       credentials.setRevoked(Revocations.parse(credentials.revoked().schedulersAsText()));
-      anotherCluster.complete(true);
+      anotherCluster = true;
+      onAnotherCluster.run();
     }
   }
 

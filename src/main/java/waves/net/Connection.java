@@ -111,6 +111,11 @@ public final class Connection<O extends MessageLite> implements Closeable {
     return socket.peerAddress();
   }
 
+  /** What the end that dialled said of its need at that time. */
+  public DialPriority dialledAs() {
+    return socket.need();
+  }
+
   /** What the peer showed, its own certificate first. */
   public List<X509Certificate> chain() {
     return socket.chain();

@@ -37,10 +37,13 @@ public final class SecureSocket implements Closeable {
   private final OutputStream out;
   private final TlsStreams streams;
   private final SSLEngine engine;
+  private final DialPriority need;
   private final Identity peer;
   private final Certificate[] chain;
 
-  private SecureSocket(Socket tcp, TlsStreams streams, SSLEngine engine) throws IOException {
+  private SecureSocket(Socket tcp, TlsStreams streams, SSLEngine engine, DialPriority need)
+      throws IOException {
+    this.need = need;
     this.tcp = tcp;
     this.streams = streams;
     this.engine = engine;
@@ -73,7 +76,7 @@ public final class SecureSocket implements Closeable {
       TlsStreams.Worker ownThread =
           work -> await(work, Thread.ofPlatform().daemon().name("handshake")::start);
       streams.shakeHands(engine, ownThread, ownThread);
-      return new SecureSocket(tcp, streams, engine);
+      return new SecureSocket(tcp, streams, engine, need);
     } catch (IOException e) {
       closeQuietly(tcp);
       throw e;
@@ -89,7 +92,7 @@ public final class SecureSocket implements Closeable {
     SSLEngine engine = engines.get();
     streams.shakeHands(
         engine, work -> queue.begin(need, cameAt, work), work -> queue.resume(need, work));
-    return new SecureSocket(tcp, streams, engine);
+    return new SecureSocket(tcp, streams, engine, need);
   }
 
   private static TlsStreams streams(Socket tcp) throws IOException {
@@ -136,6 +139,10 @@ public final class SecureSocket implements Closeable {
     } catch (CertificateException e) {
       throw new IOException(e.getMessage(), e);
     }
+  }
+
+  DialPriority need() {
+    return need;
   }
 
   boolean dialled() {

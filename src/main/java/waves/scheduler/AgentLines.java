@@ -1,5 +1,7 @@
 package waves.scheduler;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +12,7 @@ import waves.control.proto.ToAgent;
 import waves.control.proto.ToScheduler;
 import waves.net.ClusterFile;
 import waves.net.Connection;
+import waves.net.DialPriority;
 import waves.net.Keys;
 import waves.net.Revocations;
 import waves.scheduler.logging.EventLog;
@@ -35,6 +38,7 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
   private final Map<String, Connection<ToAgent>> byHost = new HashMap<>();
   private final MemberNews news = new MemberNews();
   private final Map<String, Inbox> inboxes = new ConcurrentHashMap<>();
+  private final Multiset<String> heard = ConcurrentHashMultiset.create();
   private volatile int count;
   private boolean speaking;
   private Revocations revoked = Revocations.NONE;
@@ -98,9 +102,15 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
     return count;
   }
 
+  /** Counts those that the loop has yet to take in too, so that a busy loop hears no fewer. */
+  int heard() {
+    return heard.elementSet().size();
+  }
+
   @Override
   public void opened(Connection<ToAgent> connection) {
     String host = connection.peer().name();
+    heard.add(host);
     inbox(host)
         .post(
             0,
@@ -132,7 +142,10 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
     }
     String host = connection.peer().name();
     Report report = message.getReport();
-    boolean moves = report.getAttemptsCount() + report.getTransfersCount() > 0;
+    // When all agents join at once, those with attempts to settle go first.
+    boolean moves =
+        report.getAttemptsCount() + report.getTransfersCount() > 0
+            || (message.hasJoin() && connection.dialledAs() != DialPriority.IDLE);
     inbox(host)
         .post(
             message.getSerializedSize(),
@@ -153,6 +166,7 @@ final class AgentLines implements Connection.Listener<ToScheduler, ToAgent> {
   @Override
   public void closed(Connection<ToAgent> connection, IOException cause) {
     String host = connection.peer().name();
+    heard.remove(host);
     EventLog.info("agent_lost", "host", host, "cause", cause.toString());
     inbox(host).post(0, false, () -> forget(connection));
   }

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import waves.control.proto.Assignments;
 import waves.control.proto.Attempt;
+import waves.control.proto.Grant;
 import waves.control.proto.Join;
 import waves.control.proto.Members;
 import waves.control.proto.Outcome;
@@ -247,6 +248,21 @@ class AgentTest implements Connection.Listener<ToScheduler, ToAgent> {
           ToAgent.newBuilder().setMembers(Members.newBuilder().addFounders(founder)).build());
     }
     next(message -> message.hasJoin() && message.getJoin().getNonce() != join.getNonce());
+  }
+
+  @Test
+  void joinsANewEraOverTheConnectionThatItHas() throws Exception {
+    assign(Outcome.UNDECIDED);
+    awaitStep(Step.PREPARED);
+
+    connection.send(ToAgent.newBuilder().setGrant(Grant.newBuilder().setEra(7)).build());
+
+    long before = join.getNonce();
+    join = next(message -> message.hasJoin() && message.getJoin().getNonce() != before).getJoin();
+    assertThat(hungUp).isNotDone();
+    assertThat(connections).isEmpty();
+    welcome(2);
+    assertThat(next(ToScheduler::hasListing).getListing().getIncarnation()).isEqualTo(2);
   }
 
   @Test

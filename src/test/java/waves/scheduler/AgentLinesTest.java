@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import waves.control.proto.AttemptReport;
+import waves.control.proto.Join;
 import waves.control.proto.Listing;
 import waves.control.proto.Report;
 import waves.control.proto.ToAgent;
@@ -48,6 +49,7 @@ class AgentLinesTest implements AgentLines.Listener, Connection.Listener<ToAgent
   private final BlockingQueue<ToScheduler.BodyCase> said = new LinkedBlockingQueue<>();
   private final CompletableFuture<Connection<ToScheduler>> dialled = new CompletableFuture<>();
   private final Map<String, Long> revokedAtFirst = new HashMap<>();
+  private DialPriority need = DialPriority.IDLE;
 
   @Test
   void noAgentHearsOfAStateThatNoLeaderHasConfirmed(@TempDir Path folder) throws Exception {
@@ -125,6 +127,18 @@ class AgentLinesTest implements AgentLines.Listener, Connection.Listener<ToAgent
 
   @Test
   void aMovingHostPassesIdleOnesThatWaitForTheLoop(@TempDir Path folder) throws Exception {
+    var report = Report.newBuilder().addAttempts(AttemptReport.getDefaultInstance());
+    assertPassesIdleHosts(folder, ToScheduler.newBuilder().setReport(report).build());
+  }
+
+  @Test
+  void soDoesTheJoinOfAHostThatDialledWithAStoppedGuest(@TempDir Path folder) throws Exception {
+    need = DialPriority.STOPPED_GUEST;
+    assertPassesIdleHosts(
+        folder, ToScheduler.newBuilder().setJoin(Join.getDefaultInstance()).build());
+  }
+
+  private void assertPassesIdleHosts(Path folder, ToScheduler urgent) throws Exception {
     CertificateAuthority.open(folder).issue(List.of(SCHEDULER, AGENT));
     withAgent(
         folder,
@@ -142,11 +156,10 @@ class AgentLinesTest implements AgentLines.Listener, Connection.Listener<ToAgent
           }
           int queued = loop.queued();
 
-          var report = Report.newBuilder().addAttempts(AttemptReport.getDefaultInstance());
           dialled
               .get()
               .send(ToScheduler.newBuilder().setListing(Listing.getDefaultInstance()).build());
-          dialled.get().send(ToScheduler.newBuilder().setReport(report).build());
+          dialled.get().send(urgent);
           while (loop.queued() < queued + 2) {
             Thread.sleep(1);
           }
@@ -156,7 +169,7 @@ class AgentLinesTest implements AgentLines.Listener, Connection.Listener<ToAgent
           through.get();
 
           assertThat(said)
-              .containsExactly(ToScheduler.BodyCase.LISTING, ToScheduler.BodyCase.REPORT);
+              .containsExactly(ToScheduler.BodyCase.LISTING, urgent.getBodyCase());
           assertThat(ahead).hasValueLessThanOrEqualTo(DecisionLoop.LEAST_UNHURRIED);
         });
   }
@@ -182,7 +195,7 @@ class AgentLinesTest implements AgentLines.Listener, Connection.Listener<ToAgent
                 null,
                 new Address("127.0.0.1", port.port()),
                 Connection.handler(ToAgent.parser(), this),
-                DialPriority.IDLE)) {
+                need)) {
       port.start(
           Credentials.load(folder, SCHEDULER),
           _ -> true,
