@@ -53,10 +53,7 @@ final class Schedulers implements AutoCloseable, Connection.Listener<ToAgent, To
   private boolean closed;
 
   Schedulers(
-      AgentConfig config,
-      HostDescription description,
-      Credentials credentials,
-      DialPriority need) {
+      AgentConfig config, HostDescription description, Credentials credentials, DialPriority need) {
     this.need = need;
     prober = new Prober(config.localAddress());
     this.config = config;

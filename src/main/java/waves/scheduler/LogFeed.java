@@ -199,7 +199,7 @@ final class LogFeed implements LogListener {
 
   @Override
   public int agentsHeard() {
-    return agents.count();
+    return agents.heard();
   }
 
   @Override

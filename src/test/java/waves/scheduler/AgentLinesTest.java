@@ -168,8 +168,7 @@ class AgentLinesTest implements AgentLines.Listener, Connection.Listener<ToAgent
           held.release();
           through.get();
 
-          assertThat(said)
-              .containsExactly(ToScheduler.BodyCase.LISTING, urgent.getBodyCase());
+          assertThat(said).containsExactly(ToScheduler.BodyCase.LISTING, urgent.getBodyCase());
           assertThat(ahead).hasValueLessThanOrEqualTo(DecisionLoop.LEAST_UNHURRIED);
         });
   }

@@ -193,7 +193,8 @@ class HandoverTest {
         return false;
       }
       dueMs = nowMs + Tenure.TICK_MS;
-      vitals.tick(nowMs + 1, syncedIndex, host.agents.applyAsInt(nowMs), host.work.apply(nowMs), nowMs);
+      vitals.tick(
+          nowMs + 1, syncedIndex, host.agents.applyAsInt(nowMs), host.work.apply(nowMs), nowMs);
       return true;
     }
   }

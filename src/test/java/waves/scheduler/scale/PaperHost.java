@@ -113,12 +113,7 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
   void dial() {
     for (ClusterFile.Scheduler to : cluster.schedulers()) {
       redialers.add(
-          Redialer.start(
-              tls,
-              null,
-              to.agent(),
-              Connection.handler(ToAgent.parser(), this),
-              need));
+          Redialer.start(tls, null, to.agent(), Connection.handler(ToAgent.parser(), this), need));
     }
   }
 
@@ -223,15 +218,15 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
   public void sample(String vm, double windowS) {
     double memoryBytes =
         (double) guests.getOrDefault(vm, Guest.getDefaultInstance()).getMemoryBytes();
-        after(
-            windowS,
-            nowS ->
-                agent.sampled(
-                    vm,
-                    windowS,
-                    FluidCopy.dirtied(crowd.loads(vm), memoryBytes, nowS - windowS, nowS),
-                    Map.of(),
-                    nowS));
+    after(
+        windowS,
+        nowS ->
+            agent.sampled(
+                vm,
+                windowS,
+                FluidCopy.dirtied(crowd.loads(vm), memoryBytes, nowS - windowS, nowS),
+                Map.of(),
+                nowS));
   }
 
   @Override
@@ -266,14 +261,14 @@ final class PaperHost implements HostEffects, Connection.Listener<ToAgent, ToSch
     house(attempt, GuestState.PAUSED);
     crowd.tell("stops", attempt.getId());
     double finalS = copy(attempt).stop(crowd.nowS());
-        after(
-            finalS,
-            nowS -> {
-              if (copies.containsKey(attempt.getId())) {
-                crowd.confirmed(attempt, nowS);
-              }
-              soon(atS -> agent.confirmed(attempt.getId(), atS));
-            });
+    after(
+        finalS,
+        nowS -> {
+          if (copies.containsKey(attempt.getId())) {
+            crowd.confirmed(attempt, nowS);
+          }
+          soon(atS -> agent.confirmed(attempt.getId(), atS));
+        });
   }
 
   @Override
