@@ -16,5 +16,5 @@ Only libvirt's definitions counted. Three designs were weighed by reading, and o
 
 - Placement does not raise a host's generation when a server is deleted. So a remembered look counts only while the inventory still has each of its idle servers.
 - A host that is declared off keeps its stopped servers. The declaration gives up only those that ran.
-- An undefined server keeps the storage that an agent last saw it use. One that no agent ever listed occupies only its host.
-  Calling its storage unknown would let one failed build hold up every rack of the site.
+- An undefined server keeps the storage that an agent last saw it use. One that no agent ever listed
+  [makes stores and disk servers unknown](bugs/server-with-no-domain-does-not-occupy-its-store.md), but no other rack.

@@ -21,7 +21,7 @@ is the VM itself or stays, and one that stays is logged with its storage in `Age
 **Cost.** After a restore or an upgrade, a shut-off VM that two hosts define stays until it is started or one definition is removed. A row grows by 3 to 10 bytes. A host's
 record grows by the storage of each definition that stays, for its first 1,000.
 
-**Still assumed.** A definition that is started and shut off between two listings, in a silence of under about 5 s, or while no leader is up, has not run.
+**Since then.** That choice missed a run in a silence of under about 5 s, or while no leader was up. [Use marks](use-marks.md) have replaced it with the fourth option.
 
 **Tests.** `NewestDataTest` gives each simulated definition a data version, and draws starts, copies, namesakes, files, restores, failovers and power cuts.
 `-Dwaves.seeds=N` runs more of its histories. `StayingDefinitionsTest` has one case for each row above.

@@ -1,11 +1,13 @@
-# A safe rack does not say that it rests on the word that a dropped host is off
+# A safe rack did not say that it rested on the word that a dropped host is off
 
-**Open. Found by** a model-run test of the racks' states in the lab.
+**Found by** a model-run test of the racks' states in the lab.
 
-**How it shows.** A host is declared off, and files then drop it. Its last rack is called safe, and is not in `racks.safe_on_word`. Each read still dials the host.
+**How it showed.** A host was declared off, and files then dropped it. Its last rack was called safe, and was not in `racks.safe_on_word`, though each read still dialled the host.
 
-**Cause.** `RackStatus.hostsTakenOnWord` reads only the rack's hosts in the files.
+**Cause.** `RackStatus.hostsTakenOnWord` and the rack's event read only the rack's hosts in the files.
 
-**Not tried.** The rack needs a field of its own in the API.
+**Fix.** The evidence on each host names the hosts that the inventory lacks, that are off, and that may stand in its rack. The rack, its event and the page add those to the hosts taken on word.
 
-**Test.** `StayingDefinitionsTest.aRackIsSafeOnlyOnAWord…`, which is expected to fail.
+**Cost.** Each host in the API has the new field `off_beside`.
+
+**Test.** `StayingDefinitionsTest.aRackIsSafeOnlyOnAWord…`.

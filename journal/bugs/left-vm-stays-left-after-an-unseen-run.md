@@ -1,11 +1,13 @@
-# A VM that was left stays left after a run that no agent saw
+# A VM that was left stayed left after a run that no agent saw
 
-**Open. Found by** reading the code.
+**Found by** reading the code.
 
-**How it shows.** A VM is left on its host. While that host's agent is down, its owner starts it and shuts it off. The decision should end with the start, and stands.
+**How it showed.** A VM was left on its host. While that host's agent was down, its owner started it and shut it off. The decision should have ended with the start. It stood, and the rack was called safe with the newer data in it.
 
-**Cause.** A listing says only that a definition is shut off, and not whether it has run since the last listing.
+**Cause.** A listing said only that a definition was shut off, and not whether it had run since the last listing.
 
-**Not tried.** Agents could list when each local disk was last written. Ending every decision when an agent restarts would not do, since VMs are left for their hosts' reboots.
+**Fix.** Each definition is listed with [a use mark](../use-marks.md), which the log keeps. A new start in the mark ends the decision. Where the marks cannot tell, the VM still does not move, and its host is unknown until `waves leave` is repeated.
 
-**Test.** `StayingDefinitionsTest.aVmThatHasRunSinceItWasLeft…`, which is expected to fail.
+**Cost.** `AgentState.use_marks` and `LeftVm.doubted` are new logged fields. An older agent lists no mark, so the VMs that were left on its host need a new `waves leave` after it restarts or is upgraded.
+
+**Tests.** `StayingDefinitionsTest.aDecisionToLeaveAVmOutlastsAGap…` and `aLeftVmWhoseAgentCannotTell…`, and `LibvirtShutOffIT.eachRunChangesTheUseMark…`.

@@ -20,6 +20,7 @@ import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.control.proto.OpenFile;
 import waves.control.proto.Transfer;
+import waves.control.proto.UseMark;
 import waves.site.Addresses;
 import waves.site.Host;
 import waves.site.Power;
@@ -58,6 +59,10 @@ final class SimulatedHypervisor {
     GuestState condition = GuestState.INCOMING;
     State state = State.BLANK;
     boolean ranHere;
+
+    /** The number of its owner's last start of it here, or 0. */
+    long lastStart;
+
     boolean refusedToResume;
 
     /** The last that sent it or received it, or 0. */
@@ -119,6 +124,7 @@ final class SimulatedHypervisor {
             !vm.isShutOff() && scene.has(PAUSED, vm.name()),
             vm.power(),
             vm.isShutOff() ? data : written(data));
+    copy.lastStart = vm.isShutOff() ? 0 : copy.state.data().version();
     run(vm.name(), copy);
     if (vm.isShutOff()) {
       scene.record(new Event.ShutOff(scene.nowS(), vm.name(), host.name()));
@@ -195,6 +201,7 @@ final class SimulatedHypervisor {
         .setShutOff(true)
         .setSaved(saved)
         .setStateBytes(saved ? copy.memoryBytes : 0)
+        .setUseMark(UseMark.newBuilder().setLastStart(copy.lastStart))
         .build();
   }
 
@@ -220,6 +227,7 @@ final class SimulatedHypervisor {
     }
     Data data = power == Power.ON ? written(copy.state.data()) : copy.state.data();
     copy.state = new State(copy.state.run(), copy.state.checksum(), false, power, data);
+    copy.lastStart = power == Power.ON ? data.version() : copy.lastStart;
     changed(
         power == Power.ON
             ? new Event.Resumed(scene.nowS(), vm, host.name())

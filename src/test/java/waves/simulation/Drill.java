@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -27,6 +28,7 @@ import waves.control.ledger.Ledger;
 import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.Attempt;
 import waves.control.proto.Command;
+import waves.control.proto.Listing;
 import waves.control.proto.Reply;
 import waves.control.replica.SchedulerCore;
 import waves.planner.assessment.Assessment;
@@ -87,12 +89,18 @@ final class Drill {
 
   /** Its agents start over when the log goes back, as real ones do. */
   static Drill restorable(World world) {
+    return restorable(world, (_, _) -> {});
+  }
+
+  /** The same, and each host's listings are changed on their way. */
+  static Drill restorable(World world, BiConsumer<String, Listing.Builder> change) {
     Drill[] made = new Drill[1];
     made[0] =
         new Drill(
             world,
             Spoilt.agents(host ->
-                (method, _, passOn) -> {
+                (method, args, passOn) -> {
+                  Spoilt.changeListing(method, args, listing -> change.accept(host, listing));
                   if (method.equals("logWentBack")) {
                     made[0]
                         .simulation

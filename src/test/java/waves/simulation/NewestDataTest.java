@@ -64,6 +64,11 @@ class NewestDataTest {
   private int backup;
   private int uuids;
 
+  /**
+   * Whether owners also act while no leader is up, and in silences that are too short to notice.
+   */
+  private boolean hidesRuns;
+
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("waves.seeds", 20));
   }
@@ -94,8 +99,34 @@ class NewestDataTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void thatHoldsForRunsThatNobodyWatched(long seed) {
+    hidesRuns = true;
+    noSafeRackHoldsOrServesAVmsNewestData(seed);
+  }
+
+  private void actUnseen(Host host) {
+    boolean isShort = random.nextBoolean();
+    history.add(isShort ? host.name() + " is silent for three steps" : "no leader for six steps");
+    if (isShort) {
+      drill.fault(Fault.Action.PAUSE, host.name(), 3);
+    } else {
+      drill.fault(Fault.Action.KILL, Fault.Kind.ALL_SCHEDULERS, 12);
+    }
+    for (int i = 0; i < (isShort ? 3 : 6); i++) {
+      actAsOwner(isShort || i > 1 ? host : any(site.hosts().stream().filter(this::isOn).toList()));
+      drill.pass(0.5);
+    }
+    drill.pass(20);
+  }
+
   private void act() {
     Host host = any(site.hosts().stream().filter(this::isOn).toList());
+    if (hidesRuns && random.nextInt(3) == 0) {
+      actUnseen(host);
+      return;
+    }
     switch (random.nextInt(14)) {
       case 0 -> survey();
       case 1 -> {
@@ -141,7 +172,9 @@ class NewestDataTest {
 
   private void turn(Host host, String name, Power power) {
     history.add("%s on %s: %s".formatted(name, host.name(), power));
-    drill.simulation.halls.host(host.name()).turnAsOwner(name, power);
+    if (drill.simulation.halls.host(host.name()).turnAsOwner(name, power)) {
+      left.remove(List.of(name, host.name()));
+    }
   }
 
   /** The definition is a copy of another host's, with its disk, or else of a new VM. */

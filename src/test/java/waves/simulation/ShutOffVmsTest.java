@@ -36,7 +36,7 @@ class ShutOffVmsTest {
         .contains("`waves leave --host a2`");
 
     assertThat(leave(Leave.newBuilder().addHosts("a2")).getVms()).isEqualTo(1);
-    drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 5).fault(Fault.Action.KILL, "a2", 1);
+    drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 5);
     assertSafe(drill.pass(30), "r0", "r1", "r2");
     assertThat(drill.lookAtRacks().status().racks().shutOff()).containsExactly("old on a2");
     assertThat(drill.ledger().events().after(0, 1000))
@@ -48,6 +48,17 @@ class ShutOffVmsTest {
 
     leave(Leave.newBuilder().addVms("old").setUndo(true));
     assertSafe(drill.pass(5), "r0", "r1");
+  }
+
+  @Test
+  void anAgentThatOnlyNamesALeftVmCannotVouchForItAfterARestart() {
+    drill.evacuate().pass(30);
+    leave(Leave.newBuilder().addHosts("a2"));
+    drill.fault(Fault.Action.KILL, Fault.Kind.LEADER, 5).fault(Fault.Action.KILL, "a2", 1);
+    assertSafe(drill.pass(30), "r0", "r1");
+
+    leave(Leave.newBuilder().addHosts("a2"));
+    assertSafe(drill.pass(5), "r0", "r1", "r2");
   }
 
   @Test

@@ -1,6 +1,8 @@
 package waves.simulation;
 
+import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import waves.control.SchedulerEffects;
@@ -34,15 +36,18 @@ record Spoilt(
   static Parts listings(BiConsumer<String, Listing.Builder> change) {
     return agents(host ->
         (method, args, passOn) -> {
-          if (method.equals("send")
-              && args.get(1) instanceof ToScheduler sent
-              && sent.hasListing()) {
-            ToScheduler.Builder changed = sent.toBuilder();
-            change.accept(host, changed.getListingBuilder());
-            args.set(1, changed.build());
-          }
+          changeListing(method, args, listing -> change.accept(host, listing));
           return passOn.get();
         });
+  }
+
+  /** Changes the arguments of an agent's call, if that sends a listing. */
+  static void changeListing(String method, List<Object> args, Consumer<Listing.Builder> change) {
+    if (method.equals("send") && args.get(1) instanceof ToScheduler sent && sent.hasListing()) {
+      ToScheduler.Builder changed = sent.toBuilder();
+      change.accept(changed.getListingBuilder());
+      args.set(1, changed.build());
+    }
   }
 
   @Override

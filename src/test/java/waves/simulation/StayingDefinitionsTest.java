@@ -6,13 +6,15 @@ import com.google.common.collect.Lists;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import waves.KnownBug;
 import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
+import waves.control.proto.Guest;
 import waves.control.proto.Leave;
+import waves.control.proto.Listing;
 import waves.control.proto.OpenFile;
 import waves.scheduler.api.DrainStatus;
 import waves.scheduler.api.VmStatus;
@@ -43,7 +45,17 @@ class StayingDefinitionsTest {
           .site()
           .withVms(List.of(BYSTANDER))
           .withStores(List.of(new Store("nfs", "a", List.of("r3"), 0, "")));
-  private final Drill drill = Drill.restorable(World.asGuessed(site));
+  private final Drill drill =
+      Drill.restorable(World.asGuessed(site), (_, listing) -> unmark(listing));
+
+  /** Without them, the agents cannot tell whether a definition has run. */
+  private boolean hasMarks = true;
+
+  private void unmark(Listing.Builder listing) {
+    if (!hasMarks) {
+      listing.getShutOffGuestsBuilderList().forEach(Guest.Builder::clearUseMark);
+    }
+  }
 
   private static Data data(String uuid, String store) {
     OpenFile disk =
@@ -76,15 +88,118 @@ class StayingDefinitionsTest {
     assertThat(evacuate().contains("r0")).isEqualTo(!saved);
   }
 
+  /** The ways in which nobody watches a0. */
+  enum Gap {
+    AGENT_IS_DOWN,
+    NO_LEADER,
+    SHORT_SILENCE,
+    LONG_SILENCE
+  }
+
+  private void through(Gap gap, boolean runs) {
+    switch (gap) {
+      case AGENT_IS_DOWN -> drill.fault(Fault.Action.KILL, "a0", 20);
+      case NO_LEADER -> drill.fault(Fault.Action.KILL, Fault.Kind.ALL_SCHEDULERS, 20);
+      case SHORT_SILENCE -> drill.fault(Fault.Action.PAUSE, "a0", 3);
+      case LONG_SILENCE -> drill.fault(Fault.Action.PAUSE, "a0", 20);
+    }
+    drill.pass(0.5);
+    for (Power power : runs ? List.of(Power.ON, Power.SHUT_OFF) : List.<Power>of()) {
+      assertThat(drill.simulation.halls.host("a0").turnAsOwner("vm0", power)).isTrue();
+      drill.pass(1);
+    }
+    drill.pass(40);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aLeftoverOutlastsAGapInTheWatchUnlessItRanThen(Gap gap) {
+    hypervisor("b0").boot(VM, LOCAL);
+    define("a0", LOCAL);
+    survey();
+    turn("b0", Power.SHUT_OFF);
+    assertThat(evacuate()).contains("r0");
+
+    through(gap, false);
+    assertThat(safeRacks()).contains("r0");
+
+    through(gap, true);
+    assertThat(safeRacks()).doesNotContain("r0");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aLeftoverThatRanUnseenBesideItsVmStays(Gap gap) {
+    hypervisor("b0").boot(VM, LOCAL);
+    define("a0", LOCAL);
+    survey();
+    assertThat(evacuate()).contains("r0");
+
+    through(gap, true);
+
+    assertThat(safeRacks()).doesNotContain("r0");
+    assertThat(reason(0)).contains("vm0 has run both here and on b0");
+  }
+
+  @Test
+  void aLeftoverThatRanUnseenOnItsVmsOwnDiskHoldsNothingNewer() {
+    hypervisor("b0").boot(VM, ON_STORE);
+    define("a0", ON_STORE);
+    survey();
+    turn("b0", Power.SHUT_OFF);
+
+    through(Gap.AGENT_IS_DOWN, true);
+
+    assertThat(evacuate()).contains("r0");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aDecisionToLeaveAVmOutlastsAGapInTheWatchUnlessItRanThen(Gap gap) {
+    define("a0", ON_STORE);
+    survey();
+    leave();
+    drill.ask(Command.newBuilder().setSetPaused(true));
+    assertThat(evacuate()).contains("r0", "r3");
+
+    through(gap, false);
+    assertThat(safeRacks()).contains("r0", "r3");
+
+    through(gap, true);
+    assertThat(safeRacks()).doesNotContain("r0", "r3");
+
+    leave();
+    assertThat(safeRacks()).contains("r0", "r3");
+  }
+
+  @Test
+  void aLeftVmWhoseAgentCannotTellOfItsRunsIsInDoubtAfterAGapAndDoesNotMove() {
+    hasMarks = false;
+    define("a0", ON_STORE);
+    survey();
+    leave();
+    assertThat(evacuate()).contains("r0", "r3");
+
+    through(Gap.AGENT_IS_DOWN, false);
+
+    assertThat(drill.lookAtRacks().status().racks().unknown()).contains("r0");
+    assertThat(safeRacks()).doesNotContain("r3");
+    assertThat(reason(0)).contains("may have been used", "`waves leave vm0`");
+    assertThat(hypervisor("a0").shutOff()).containsExactly("vm0");
+    leave();
+    assertThat(safeRacks()).contains("r0", "r3");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aLeftoverMayHaveRunWhileItsAgentWasAwayIfItHasADiskOfItsOwn(boolean hasOwnDisk) {
+    hasMarks = false;
     Data data = hasOwnDisk ? LOCAL : ON_STORE;
     hypervisor("b0").boot(VM, data);
     define("a0", data);
     survey();
-    turn("b0", Power.SHUT_OFF);
     assertThat(evacuate()).contains("r0");
+    turn("b0", Power.SHUT_OFF);
 
     drill.fault(Fault.Action.KILL, "a0", 5).pass(10);
 
@@ -96,11 +211,13 @@ class StayingDefinitionsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aLeftoverMayHaveRunWhileItsHostWasSilent(boolean vmsHostIsSilentToo) {
+    hasMarks = false;
     hypervisor("b0").boot(VM, LOCAL);
     define("a0", LOCAL);
     survey();
     assertThat(evacuate()).contains("r0");
     if (vmsHostIsSilentToo) {
+      hasMarks = false;
       drill.fault(Fault.Action.CUT, "b0", 600).pass(10);
     }
     turn("b0", Power.SHUT_OFF);
@@ -281,7 +398,6 @@ class StayingDefinitionsTest {
   }
 
   @Test
-  @KnownBug(value = "dropped-off-host-is-not-named-in-a-safe-rack", failsWith = "safe on a word")
   void aRackIsSafeOnlyOnAWordIfFilesHaveDroppedAHostOfItThatIsOff() {
     drill.survey(withA0InR1());
     powerOff("a0");
@@ -294,7 +410,6 @@ class StayingDefinitionsTest {
   }
 
   @Test
-  @KnownBug(value = "left-vm-stays-left-after-an-unseen-run", failsWith = "racks that are safe")
   void aVmThatHasRunSinceItWasLeftNeedsANewDecision() {
     define("a0", LOCAL);
     survey();

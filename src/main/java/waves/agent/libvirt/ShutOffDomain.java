@@ -16,6 +16,7 @@ import org.w3c.dom.Element;
 import waves.agent.disk.Belonging;
 import waves.agent.hypervisor.OwnerActedException;
 import waves.agent.storage.Disk;
+import waves.control.proto.UseMark;
 
 /**
  * What a domain that does not run would take to another host, and would need there.
@@ -79,6 +80,22 @@ record ShutOffDomain(
   /** What its attempt's stream would carry beside its disks. */
   long stateBytes() throws IOException {
     return savedBytes() + files().stream().mapToLong(StatePlaces.File::bytes).sum();
+  }
+
+  Optional<UseMark> useMark() {
+    List<Disk> written =
+        definitions.stream()
+            .flatMap(each -> DomainDisks.asFarAsKnown(each, host.libvirt()).stream())
+            .filter(disk -> !disk.readOnly())
+            .distinct()
+            .toList();
+    List<String> local =
+        written.stream()
+            .filter(disk -> isLocal(disk) && SharedFiles.isFile(disk.name()))
+            .map(Disk::name)
+            .toList();
+    DomainLog log = DomainLog.in(custody.state().logs(), domain().name());
+    return UseMarks.read(log, local, local.size() < written.size());
   }
 
   long savedBytes() throws IOException {

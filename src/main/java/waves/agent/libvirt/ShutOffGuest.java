@@ -98,8 +98,16 @@ final class ShutOffGuest implements DomainMover.Moving {
         .withUuid(domain.uuid().toString());
   }
 
-  long stateBytes() throws IOException {
-    return ask(custody -> read(custody).stateBytes()).orElse(0L);
+  /** Its entry in a listing, with only what a guest that is shut off has there. */
+  waves.control.proto.Guest atRest() throws IOException {
+    var listed = waves.control.proto.Guest.newBuilder();
+    var _ =
+        ifDefined(custody -> {
+          ShutOffDomain domain = read(custody);
+          domain.useMark().ifPresent(listed::setUseMark);
+          listed.setStateBytes(domain.stateBytes());
+        });
+    return listed.build();
   }
 
   ShutOffDescription describe() throws IOException {

@@ -99,7 +99,7 @@ final class ShutOffMover extends MovingHost
 
   @Override
   public waves.control.proto.Guest usedBy(String vm) throws IOException {
-    return parts.usedBy(vm).toBuilder().setStateBytes(of(vm).stateBytes()).build();
+    return parts.usedBy(vm).toBuilder().mergeFrom(of(vm).atRest()).build();
   }
 
   @Override

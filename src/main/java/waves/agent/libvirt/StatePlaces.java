@@ -159,6 +159,11 @@ record StatePlaces(Path root) {
     return root.resolve(isSession() ? "run/libvirt/qemu/run" : "run/libvirt/qemu");
   }
 
+  /** The folder of the domains' {@linkplain DomainLog logs}. */
+  Path logs() {
+    return root.resolve(isSession() ? "cache/libvirt/qemu/log" : "var/log/libvirt/qemu");
+  }
+
   /** A daemon that does not run as root keeps everything beside its definitions. */
   private boolean isSession() {
     return Files.isDirectory(definitions().resolve("save"));

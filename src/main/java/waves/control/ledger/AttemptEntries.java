@@ -486,7 +486,12 @@ record AttemptEntries(
           abortUnwanted("too many guests failed their check");
         }
       }
-      ledger.putAgent(agent.toBuilder().setSettled(agent.getSettled() + 1).build());
+      AgentState.Builder settled = agent.toBuilder().setSettled(agent.getSettled() + 1);
+      if (!attempt.getShutOff()) {
+        // A live migration starts a process under the VM's name, which is no run of a leftover.
+        settled.removeUseMarks(attempt.getVm());
+      }
+      ledger.putAgent(settled.build());
     }
   }
 

@@ -125,6 +125,10 @@ public final class CloudRows {
     return idle.get(host).stream().map(vms::get).toList();
   }
 
+  Set<String> hostsWithIdle() {
+    return idle.keySet();
+  }
+
   /** A guest with a task may be on its way to or from a host, for which its booking answers. */
   static boolean isIdle(CloudVm vm) {
     return (vm.getStopped() || vm.getFailed()) && vm.getTask().isEmpty();

@@ -3,18 +3,23 @@ package waves.control.ledger;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Iterables;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.AgentState;
 import waves.control.proto.Guest;
+import waves.control.proto.LeftVm;
 import waves.control.proto.Listing;
 import waves.control.proto.ObservedVm;
 import waves.control.proto.Reconcile;
+import waves.control.proto.UseMark;
 import waves.site.SiteCheck;
 
 /**
@@ -32,17 +37,32 @@ public record DefinitionCensus(Ledger ledger) {
     Map<String, Guest> described = ShutOffDefinitions.described(listing.getShutOffGuestsList());
     Set<String> leftovers = new ShutOffDefinitions(ledger).leftovers(host, listing);
     List<String> names = listing.getShutOffList();
-    Reconcile.ShutOff next =
+    Reconcile.ShutOff.Builder lists =
         Reconcile.ShutOff.newBuilder()
             .addAllVms(toLog(names.stream().filter(vm -> !leftovers.contains(vm))))
             .addAllLeftovers(
                 toLog(names.stream().filter(vm -> isOutdated(host, described.get(vm), vm, logged))))
             .addAllStaying(Iterables.limit(staying(host, listing, leftovers), MOST_LOGGED))
-            .addAllRanAsStrays(toLog(ranAsStrays(host, listing, logged)))
-            .build();
+            .addAllRanAsStrays(toLog(ranAsStrays(host, listing, logged, described)));
+    Reconcile.ShutOff next = lists.putAllUseMarks(marks(host, lists, described)).build();
     if (agent.getUnwatched() || !next.equals(asLogged(agent))) {
       record.setShutOff(next);
     }
+  }
+
+  /** A logged mark stands while the agent gives none, so that a later one can still show a run. */
+  private Map<String, UseMark> marks(
+      String host, Reconcile.ShutOffOrBuilder lists, Map<String, Guest> described) {
+    Map<String, UseMark> logged = ledger.agent(host).getUseMarksMap();
+    Map<String, UseMark> marks = new TreeMap<>();
+    for (String vm : Iterables.concat(lists.getVmsList(), lists.getLeftoversList())) {
+      if (described.get(vm) instanceof Guest guest && guest.hasUseMark()) {
+        marks.put(vm, guest.getUseMark());
+      } else if (logged.get(vm) instanceof UseMark mark) {
+        marks.put(vm, mark);
+      }
+    }
+    return marks;
   }
 
   /**
@@ -72,6 +92,7 @@ public record DefinitionCensus(Ledger ledger) {
         .addAllLeftovers(agent.getLeftoversList())
         .addAllStaying(agent.getStayingList())
         .addAllRanAsStrays(agent.getRanAsStraysList())
+        .putAllUseMarks(agent.getUseMarksMap())
         .build();
   }
 
@@ -122,7 +143,8 @@ public record DefinitionCensus(Ledger ledger) {
   }
 
   /** A name stays among them while the host runs or defines it, and the ledger has it elsewhere. */
-  private Stream<String> ranAsStrays(String host, Listing listing, LoggedDefinitions logged) {
+  private Stream<String> ranAsStrays(
+      String host, Listing listing, LoggedDefinitions logged, Map<String, Guest> described) {
     Set<String> residents = ledger.fleet().residents(host);
     Stream<String> running =
         listing.getGuestsList().stream()
@@ -130,8 +152,13 @@ public record DefinitionCensus(Ledger ledger) {
             .filter(guest ->
                 logged.ranAsStrays().contains(guest.getVm()) || runsBesideItsRow(host, guest))
             .map(Guest::getVm);
-    return Stream.concat(
-            running, listing.getShutOffList().stream().filter(logged.ranAsStrays()::contains))
+    var definitions = new ShutOffDefinitions(ledger);
+    Stream<String> defined =
+        listing.getShutOffList().stream()
+            .filter(vm ->
+                logged.ranAsStrays().contains(vm)
+                    || definitions.ranUnseenBesideItsRow(host, described.get(vm)));
+    return Stream.concat(running, defined)
         .filter(vm -> !residents.contains(vm))
         .distinct()
         .sorted();
@@ -155,16 +182,29 @@ public record DefinitionCensus(Ledger ledger) {
     return vms.filter(DefinitionCensus::isLoggable).limit(MOST_LOGGED).toList();
   }
 
-  /** Applies what {@link #compare} has added. A decision to leave a VM ends with its definition. */
-  void apply(String host, Reconcile.ShutOff listed) {
+  /** Applies what {@link #compare} has added. */
+  void apply(String host, Reconcile.ShutOff listed, EventEntries events) {
     AgentState agent = ledger.agent(host);
     Set<String> still = Set.copyOf(listed.getVmsList());
     for (String name : agent.getShutOffList()) {
-      if (!still.contains(name)
-          && ledger.fleet().find(name) instanceof VmState vm
-          && vm.isLeft()
-          && vm.host().name().equals(host)) {
-        ledger.fleet().observe(name, ObservedVm.Builder::clearLeft);
+      if (!still.contains(name)) {
+        clearLeft(host, name);
+      }
+    }
+    List<LeftVm> left = new ArrayList<>();
+    Set<String> started = new TreeSet<>();
+    for (LeftVm one : agent.getLeftList()) {
+      String vm = one.getVm();
+      var use = UseSinceLogged.of(agent, vm, listed.getUseMarksMap().get(vm));
+      if (!still.contains(vm)) {
+        // A decision ends with its definition, unless a control plane still has the server here.
+        if (new IdleServers(ledger).has(host, vm)) {
+          left.add(one);
+        }
+      } else if (use == UseSinceLogged.STARTED) {
+        started.add(vm);
+      } else {
+        left.add(use.upholdsLeaving(agent) ? one : one.toBuilder().setDoubted(true).build());
       }
     }
     ledger.putAgent(
@@ -177,15 +217,26 @@ public record DefinitionCensus(Ledger ledger) {
             .addAllStaying(listed.getStayingList())
             .clearRanAsStrays()
             .addAllRanAsStrays(listed.getRanAsStraysList())
+            .clearUseMarks()
+            .putAllUseMarks(new TreeMap<>(listed.getUseMarksMap()))
             .clearUnwatched()
             .clearLeft()
-            .addAllLeft(
-                Iterables.filter(
-                    agent.getLeftList(),
-                    one ->
-                        still.contains(one.getVm())
-                            || new IdleServers(ledger).has(host, one.getVm())))
+            .addAllLeft(left)
             .build());
+    for (String vm : started) {
+      if (!new ShutOffVms(ledger).leftOn(host).test(vm)) {
+        clearLeft(host, vm);
+        events.ofLeaving(vm, host, true);
+      }
+    }
+  }
+
+  private void clearLeft(String host, String name) {
+    if (ledger.fleet().find(name) instanceof VmState vm
+        && vm.isLeft()
+        && vm.host().name().equals(host)) {
+      ledger.fleet().observe(name, ObservedVm.Builder::clearLeft);
+    }
   }
 
   /** Gives the next incarnation of a host what the log knows of its definitions. */
@@ -194,6 +245,7 @@ public record DefinitionCensus(Ledger ledger) {
         .addAllLeftovers(before.getLeftoversList())
         .addAllStaying(before.getStayingList())
         .addAllRanAsStrays(before.getRanAsStraysList())
+        .putAllUseMarks(before.getUseMarksMap())
         .addAllLeft(before.getLeftList());
   }
 

@@ -146,7 +146,7 @@ record HostEntries(Ledger ledger, AttemptEntries moves, Presences presences) {
           ledger.agent(agent.getHost()).toBuilder().setStrays(record.getStrays()).build());
     }
     if (own && record.hasShutOff()) {
-      new DefinitionCensus(ledger).apply(agent.getHost(), record.getShutOff());
+      new DefinitionCensus(ledger).apply(agent.getHost(), record.getShutOff(), presences.told());
     }
     if (own && record.hasServesAt()) {
       StorageCensus.noteAddresses(ledger, agent.getHost(), record.getServesAt());

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import waves.control.ledger.rows.VmState;
 import waves.control.proto.AgentState;
 import waves.control.proto.CloudChanges;
 import waves.control.proto.CloudVm;
@@ -29,6 +31,22 @@ record IdleServers(Ledger ledger) {
         && CloudRows.isIdle(server)
         && server.getHost().equals(host)
         && counts(host, server);
+  }
+
+  /** Those of whose storage the log has no word, by a row or by a definition. */
+  Stream<String> neverDefined(String host) {
+    AgentState agent = ledger.agent(host);
+    if (agent.getIncarnation() == 0) {
+      return Stream.of();
+    }
+    Set<String> known = new HashSet<>(agent.getShutOffList());
+    agent.getStayingList().forEach(guest -> known.add(guest.getVm()));
+    return on(host).stream()
+        .filter(name -> !known.contains(name))
+        .filter(name ->
+            !(ledger.fleet().find(name) instanceof VmState vm
+                && vm.present()
+                && vm.observed().hasStorage()));
   }
 
   /** Whoever declares a host off gives up the guests that ran there. */

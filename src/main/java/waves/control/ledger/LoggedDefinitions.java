@@ -14,15 +14,9 @@ import waves.control.proto.Guest;
  * @param staying those of them that were not their VMs' rows either
  * @param outdated those whose VMs have been proved to be on other hosts
  * @param ranAsStrays the guests that have run there while the ledger had their VMs elsewhere
- * @param unwatched the host's agent has restarted or been silent since, so any of them may have run
- *     unseen
  */
 record LoggedDefinitions(
-    Set<String> counted,
-    Set<String> staying,
-    Set<String> outdated,
-    Set<String> ranAsStrays,
-    boolean unwatched) {
+    Set<String> counted, Set<String> staying, Set<String> outdated, Set<String> ranAsStrays) {
   static LoggedDefinitions of(AgentState agent) {
     Set<String> counted = Set.copyOf(agent.getShutOffList());
     Set<String> outdated = Set.copyOf(agent.getLeftoversList());
@@ -32,8 +26,7 @@ record LoggedDefinitions(
         counted,
         Sets.union(described, Sets.intersection(counted, outdated)),
         outdated,
-        Set.copyOf(agent.getRanAsStraysList()),
-        agent.getUnwatched());
+        Set.copyOf(agent.getRanAsStraysList()));
   }
 
   /** Whether the definition was last found to be the VM itself, or a leftover. */

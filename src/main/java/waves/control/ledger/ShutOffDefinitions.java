@@ -99,7 +99,8 @@ public record ShutOffDefinitions(Ledger ledger) {
         .collect(toSet());
   }
 
-  static Map<String, Guest> described(List<Guest> guests) {
+  /** These definitions by their names. */
+  public static Map<String, Guest> described(List<Guest> guests) {
     return guests.stream().collect(toMap(Guest::getVm, guest -> guest, (first, _) -> first));
   }
 
@@ -123,12 +124,29 @@ public record ShutOffDefinitions(Ledger ledger) {
     } else if (guest == null) {
       return logged.explains(name);
     }
-    // Data of its own is older only if the VM has run, or left, while this agent saw it lie idle.
+    // Data of its own is older only if the VM has run, or left, while this definition lay idle.
     return Namesakes.isSame(vm, guest)
         && !guest.getSaved()
+        && !ranUnseenBesideItsRow(host, guest)
         && (isSeenToRun(vm)
-            || (logged.explains(name) && !logged.unwatched())
+            || (logged.explains(name)
+                && UseSinceLogged.of(ledger.agent(host), guest) == UseSinceLogged.IDLE)
             || !hasDataOfItsOwn(guest, vm));
+  }
+
+  /**
+   * Whether the definition has data of its own, and has been started since it was last listed,
+   * though the ledger has its VM on another host.
+   */
+  boolean ranUnseenBesideItsRow(String host, @Nullable Guest guest) {
+    return guest != null
+        && UseSinceLogged.of(ledger.agent(host), guest) == UseSinceLogged.STARTED
+        && ledger.fleet().find(guest.getVm()) instanceof VmState vm
+        && !vm.host().name().equals(host)
+        && !Namesakes.isOther(vm, guest)
+        && hasDataOfItsOwn(guest, vm)
+        && ledger.attempts().ofVm(vm.name()).stream()
+            .noneMatch(attempt -> Attempts.awaits(attempt, host));
   }
 
   /** The row of a host that is silent, or has just restarted, says only that the VM used to run. */
@@ -202,6 +220,13 @@ public record ShutOffDefinitions(Ledger ledger) {
             .contains(vm)) {
       return "its control plane has %s on %s, where it has no definition, as after a failed start; start, hard-reboot or delete it there"
           .formatted(vm, host);
+    } else if (ledger.fleet().find(vm) instanceof VmState known
+        && known.present()
+        && !known.host().name().equals(host)
+        && (ledger.agent(host).getRanAsStraysList().contains(vm)
+            || ranUnseenBesideItsRow(host, guest))) {
+      return "%s has run both here and on %s, so either may have its newest data; undefine the wrong one"
+          .formatted(vm, known.host().name());
     } else if (doubt(host, vm, definers) instanceof String doubt) {
       return doubt;
     }

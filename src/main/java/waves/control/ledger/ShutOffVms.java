@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.AgentState;
+import waves.control.proto.Guest;
 import waves.control.proto.Leave;
 import waves.control.proto.LeftVm;
 import waves.control.proto.Listing;
@@ -33,6 +34,29 @@ public record ShutOffVms(Ledger ledger) {
     Set<String> left = leftByName(host);
     return new ShutOffDefinitions(ledger)
         .staying(host, listing).stream().filter(vm -> !left.contains(vm)).toList();
+  }
+
+  /**
+   * Those that a `waves leave` covers, and that may have been used since. They do not move, but
+   * their newest data has not been given up.
+   */
+  public List<String> leftInDoubt(String host, @Nullable Listing listing) {
+    AgentState agent = ledger.agent(host);
+    if (agent.getLeftCount() == 0) {
+      return List.of();
+    }
+    Listing known = listing == null ? Listing.getDefaultInstance() : listing;
+    Set<String> named = Set.copyOf(known.getShutOffList());
+    Map<String, Guest> described = ShutOffDefinitions.described(known.getShutOffGuestsList());
+    return agent.getLeftList().stream()
+        .filter(one ->
+            one.getDoubted()
+                || (named.contains(one.getVm())
+                    && !UseSinceLogged.of(agent, described.get(one.getVm())).upholdsLeaving(agent)))
+        .map(LeftVm::getVm)
+        .filter(leftByName(host)::contains)
+        .distinct()
+        .toList();
   }
 
   private Set<String> leftByName(String host) {
@@ -78,6 +102,11 @@ public record ShutOffVms(Ledger ledger) {
    * @param drains those for which the storage is to lose power
    */
   public boolean mayLoseStorage(String host, String vm, Set<Long> drains) {
+    return mayLoseStorage(host, vm, drains, null);
+  }
+
+  /** The same, with the VM's definition as a listing has it that the log may have yet to hear. */
+  public boolean mayLoseStorage(String host, String vm, Set<Long> drains, @Nullable Guest latest) {
     Fleet fleet = ledger.fleet();
     if (fleet.findHost(host) instanceof Host listed
         && rackLeavesAll(listed)
@@ -86,12 +115,30 @@ public record ShutOffVms(Ledger ledger) {
                 .anyMatch(drain -> drains.contains(drain.getId())))) {
       return true;
     }
-    return ledger.agent(host).getLeftList().stream()
+    AgentState agent = ledger.agent(host);
+    if (latest != null && !UseSinceLogged.of(agent, latest).upholdsLeaving(agent)) {
+      return false;
+    }
+    return agent.getLeftList().stream()
         .anyMatch(one ->
             one.getVm().equals(vm)
+                && !one.getDoubted()
                 && (one.getDrain() == 0
                     || (drains.contains(one.getDrain())
                         && drainsOf(host).contains(one.getDrain()))));
+  }
+
+  /**
+   * The servers that a control plane has at rest on hosts with agents, and whose disks no agent has
+   * ever seen, since they have had no definition. Each is given as its name and its host.
+   *
+   * @param drains those for which storage is to lose power
+   */
+  public Stream<Map.Entry<String, String>> neverDefined(Set<Long> drains) {
+    var servers = new IdleServers(ledger);
+    return ledger.fleet().cloud().hostsWithIdle().stream()
+        .flatMap(host -> servers.neverDefined(host).map(vm -> Map.entry(vm, host)))
+        .filter(server -> !mayLoseStorage(server.getValue(), server.getKey(), drains));
   }
 
   /** The ids of the drains for which any VM may be left. */

@@ -50,6 +50,7 @@ final class GuestCopy {
   /** Whether its owner has shut it off. It then moves as a paused guest does, with less to send. */
   private Power power = Power.ON;
 
+  private int starts;
   private double throttle;
   private double askedThrottle;
   private double heardAgentAtS;
@@ -134,6 +135,11 @@ final class GuestCopy {
     }
   }
 
+  /** How often its owner has started it here after it was shut off. */
+  int starts() {
+    return starts;
+  }
+
   /** Whether it is only a definition, barred or not. */
   boolean isShutOff() {
     return power != Power.ON;
@@ -145,6 +151,7 @@ final class GuestCopy {
       endSending();
       catchUp();
       power = next;
+      starts += next == Power.ON ? 1 : 0;
       paused = isShutOff();
       double nowS = EvidenceWriter.nowS();
       evidence.accept(

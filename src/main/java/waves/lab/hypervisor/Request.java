@@ -28,6 +28,7 @@ record Request(
     RECEIVE_SHUT_OFF,
     LIST,
     LIST_SHUT_OFF,
+    STARTS,
     AWAIT_OTHER_GUESTS,
     SAMPLE,
     MEMORY,

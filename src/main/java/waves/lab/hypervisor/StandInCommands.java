@@ -126,6 +126,9 @@ record StandInCommands(
         case LIST_SHUT_OFF -> {
           return new Reply(request.id(), "", List.of(), machine.shutOff());
         }
+        case STARTS -> {
+          return Reply.done(request.id(), machine.copy(request.vm()).starts());
+        }
         case PROGRESS -> {
           return Reply.of(request.id(), machine.copy(request.vm()).progress());
         }

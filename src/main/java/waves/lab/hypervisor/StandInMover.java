@@ -13,6 +13,7 @@ import waves.agent.hypervisor.HostParts;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.PreCopyProgress;
 import waves.agent.hypervisor.Recovery;
+import waves.control.proto.UseMark;
 import waves.site.Dedicated;
 
 /**
@@ -38,7 +39,11 @@ record StandInMover(StandInClient client) implements Hypervisor, Recovery, HostP
             .filter(guest -> guest.state() == Guest.State.SAVED)
             .map(Guest::memoryBytes)
             .orElse(0L);
-    return waves.control.proto.Guest.newBuilder().setStateBytes(savedBytes).build();
+    long starts = client.call(Request.Verb.STARTS, vm, 0).whole(0);
+    return waves.control.proto.Guest.newBuilder()
+        .setStateBytes(savedBytes)
+        .setUseMark(UseMark.newBuilder().setLastStart(starts))
+        .build();
   }
 
   @Override

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param reason what keeps its rack from being safe to power off, if anything of its own does
  * @param serves whose disks it or a store in its rack serves, in the hall that is being emptied
  * @param shutOff the VMs that are defined on it and do not run. They are not moved
+ * @param offBeside the hosts that the inventory lacks, that may stand in its rack, and that an
+ *     operator has said are off. It is given only once this host has no VM
  */
 public record HostStatus(
     String host,
@@ -32,10 +34,12 @@ public record HostStatus(
     List<String> unreachableLinks,
     @Nullable String reason,
     @Nullable String serves,
-    List<String> shutOff) {
-  /** An earlier scheduler names no VM that is shut off. */
+    List<String> shutOff,
+    List<String> offBeside) {
+  /** An earlier scheduler names no VM that is shut off, and no host that the inventory lacks. */
   public HostStatus {
     shutOff = Objects.requireNonNullElse(shutOff, List.of());
+    offBeside = Objects.requireNonNullElse(offBeside, List.of());
   }
 
   /** Whether its agent or its hypervisor has let the time for an answer pass. */

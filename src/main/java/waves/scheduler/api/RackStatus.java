@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toList;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import waves.scheduler.api.HostStatus.State;
 
 /**
@@ -50,11 +51,15 @@ public record RackStatus(
 
   /**
    * For a safe rack, its hosts that no listing vouches for, but only the word that they are off.
+   * They include any that the inventory has dropped.
    */
   public List<String> hostsTakenOnWord() {
-    return hosts.stream()
-        .filter(host -> state == State.EMPTY && host.state() == State.OFF)
-        .map(HostStatus::host)
+    if (state != State.EMPTY) {
+      return List.of();
+    }
+    return Stream.concat(
+            hosts.stream().filter(host -> host.state() == State.OFF).map(HostStatus::host),
+            hosts.stream().flatMap(host -> host.offBeside().stream()).distinct())
         .toList();
   }
 

@@ -175,7 +175,8 @@ final class HostRows {
         facts.unreachable(waysIn.computeIfAbsent(host.hall(), this::waysInto)),
         verdict.reason(),
         disks.kind() == Finding.Kind.OCCUPIED && isInHall ? disks.reason() : null,
-        facts.shutOff());
+        facts.shutOff(),
+        evidence.offOutsiders());
   }
 
   /** The paths over which the evacuation or its return enters the hall, by their other end. */

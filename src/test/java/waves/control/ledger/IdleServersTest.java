@@ -5,9 +5,12 @@ import static waves.control.ledger.LedgerFixture.SITE;
 import static waves.control.ledger.LedgerFixture.row;
 
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import waves.control.leader.storage.DiskDependents;
+import waves.control.leader.storage.Finding;
 import waves.control.proto.CloudChanges;
 import waves.control.proto.CloudVm;
 import waves.control.proto.Entry;
@@ -16,6 +19,7 @@ import waves.control.proto.GuestState;
 import waves.control.proto.Listing;
 import waves.control.proto.Reconcile;
 import waves.control.proto.StorageUse;
+import waves.site.Store;
 
 class IdleServersTest {
   private static final String LEAVE = "leave { vms: 'lone' }";
@@ -72,6 +76,24 @@ class IdleServersTest {
     cloudHas(stopped().setName("spare"));
 
     assertThat(occupants()).containsExactly("spare");
+  }
+
+  @Test
+  void oneThatNeverHadADomainMayUseAnyStoreUntilItIsLeft() {
+    var disks = new DiskDependents(fixture.ledger);
+    var store = new Store("nfs", "a", List.of("r9"), 0, "");
+    for (var host : SITE.hosts()) {
+      disks.listed(host.name(), Listing.newBuilder().setAnswered(true).build());
+    }
+    assertThat(disks.testify(Set.of()).ofStore(store)).isEqualTo(Finding.CLEAR);
+
+    cloudHas(stopped().setName("unseen"));
+    assertThat(disks.testify(Set.of()).ofStore(store).reason())
+        .contains("has unseen on a1, where it has no definition");
+    assertThat(disks.testify(Set.of()).ofHost("a2").reason()).doesNotContain("unseen");
+
+    fixture.give("leave { vms: 'unseen' }");
+    assertThat(disks.testify(Set.of()).ofStore(store)).isEqualTo(Finding.CLEAR);
   }
 
   @Test

@@ -47,6 +47,7 @@ import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.GuestRefusedException;
+import waves.agent.hypervisor.HostParts;
 import waves.agent.hypervisor.HostStorage;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorDriver;
@@ -59,6 +60,7 @@ import waves.agent.libvirt.Domain;
 import waves.agent.libvirt.Libvirt;
 import waves.agent.libvirt.PoolAccess;
 import waves.control.proto.SetAside;
+import waves.control.proto.UseMark;
 
 /** Moves shut-off and saved domains between two real daemons, while their owner uses virsh. */
 @EnabledIf(
@@ -132,6 +134,24 @@ final class LibvirtShutOffIT {
     assertThat(virsh("b", "list", "--all", "--autostart", "--name")).contains(vm);
     assertThat(keptDefinitions(hostA)).isEmpty();
     assertStarts("b");
+  }
+
+  @Test
+  void eachRunChangesTheUseMarkAndANewAgentDoesNot() throws IOException {
+    define("");
+    for (int run = 0; run < 2; run++) {
+      UseMark before = useMark();
+      virsh("a", "start", vm);
+      virsh("a", "destroy", vm);
+      UseMark after = useMark();
+      assertThat(after.getLastStart()).isNotIn(0L, before.getLastStart());
+      attach();
+      assertThat(useMark()).isEqualTo(after);
+    }
+  }
+
+  private UseMark useMark() throws IOException {
+    return source.capability(HostParts.class).orElseThrow().usedBy(vm).getUseMark();
   }
 
   @Test

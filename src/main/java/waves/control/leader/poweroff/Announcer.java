@@ -172,6 +172,10 @@ public final class Announcer {
           .staying(name, registry.currentListing(name))
           .forEach(vm -> shutOff.add(vm + " on " + name));
     }
+    ledger.fleet().files().hostsOf(rack).stream()
+        .limit(1)
+        .map(check.offOutsiders())
+        .forEach(off::addAll);
     List<String> caveats = new ArrayList<>();
     if (!off.isEmpty()) {
       caveats.add(PowerOff.onWord(off));

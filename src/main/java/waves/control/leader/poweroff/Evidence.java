@@ -1,5 +1,6 @@
 package waves.control.leader.poweroff;
 
+import java.util.List;
 import waves.control.leader.storage.Finding;
 import waves.control.ledger.PowerOff.State;
 import waves.control.ledger.PowerOff.Verdict;
@@ -17,6 +18,8 @@ import waves.control.proto.Request;
  * @param drainDisks what it and the stores that its drains take down serve
  * @param shutOff whether it holds shut-off VMs that no `waves leave` covers
  * @param rackLeavesShutOff the request that empties its rack leaves all shut-off VMs behind
+ * @param offOutsiders the hosts that the inventory lacks, that may stand in its rack, and that were
+ *     declared off
  */
 public record Evidence(
     Finding proof,
@@ -25,12 +28,13 @@ public record Evidence(
     Finding rackDisks,
     Finding drainDisks,
     Finding shutOff,
-    boolean rackLeavesShutOff) {
+    boolean rackLeavesShutOff,
+    List<String> offOutsiders) {
   private static final Finding UNASKED = Finding.unknown("no leader has checked it");
 
   /** For a host that no witness was asked about. */
   public static final Evidence NONE =
-      new Evidence(UNASKED, UNASKED, UNASKED, UNASKED, UNASKED, Finding.CLEAR, false);
+      new Evidence(UNASKED, UNASKED, UNASKED, UNASKED, UNASKED, Finding.CLEAR, false, List.of());
 
   /** What the log says of the guests of a host that files have dropped. */
   public static final Verdict NO_VMS = new Verdict(State.EMPTY, null);

@@ -54,6 +54,7 @@ public final class EvidenceRound {
   private final DiskDependents.Testimony disks;
 
   private final Function<Host, Finding> outsiders;
+  private final Function<Host, List<String>> offOutsiders;
   private final Map<HallRack, Boolean> vacantRacks = new HashMap<>();
 
   /** By host that could use any storage and has not been heard, that doubt. */
@@ -87,6 +88,7 @@ public final class EvidenceRound {
     leavingDrains = Suppliers.memoize(shutOffVms::leavingDrains);
     disks = testimony(Set.of());
     outsiders = check.outsiders(round);
+    offOutsiders = check.offOutsiders();
     unheard = Suppliers.memoize(() -> check.unheardUsers(round));
     ledger.fleet().hostDrains().all().forEach(this::note);
   }
@@ -247,13 +249,14 @@ public final class EvidenceRound {
                       Shell.option("waves drain --skip", name)));
     }
     Finding served = forDrains(forItsDrains(name).ofHost(name), name);
-    return new Evidence(proof, Finding.CLEAR, Finding.CLEAR, served, served, shutOff(name), false);
+    return new Evidence(
+        proof, Finding.CLEAR, Finding.CLEAR, served, served, shutOff(name), false, List.of());
   }
 
   private Finding shutOff(String host) {
     List<String> vms = shutOffVms.notLeft(host, registry.currentListing(host));
     return vms.isEmpty()
-        ? Finding.CLEAR
+        ? check.leftInDoubt(host)
         : Finding.occupied(
             "%s holds shut-off VMs: %s%s. They stay because %s. To leave them there, run `%s`"
                 .formatted(
@@ -314,7 +317,8 @@ public final class EvidenceRound {
         hasStorage ? unlessUnheard(ofRack, name::equals) : ofRack,
         drained ? forDrains(ofDrain, name) : Finding.CLEAR,
         shutOff,
-        !shutOff.isClear() && shutOffVms.rackLeavesAll(host));
+        !shutOff.isClear() && shutOffVms.rackLeavesAll(host),
+        vacant ? offOutsiders.apply(host) : List.of());
   }
 
   PowerOff.Verdict forRack(Host host) {

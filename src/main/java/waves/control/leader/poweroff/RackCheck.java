@@ -289,6 +289,31 @@ public final class RackCheck {
                     : firstBeside(host, shutOff));
   }
 
+  /**
+   * For each host, those that the inventory lacks, that are off, and that may stand in its rack.
+   */
+  Function<Host, List<String>> offOutsiders() {
+    List<AgentState> off = ledger.outsiders().stream().filter(AgentState::getOff).toList();
+    return host ->
+        off.stream().filter(one -> mayStandBeside(one, host)).map(AgentState::getHost).toList();
+  }
+
+  /** Unknown if a VM that was left on the host may have been used since. */
+  Finding leftInDoubt(String host) {
+    List<String> vms = new ShutOffVms(ledger).leftInDoubt(host, registry.currentListing(host));
+    return vms.isEmpty()
+        ? Finding.CLEAR
+        : Finding.unknown(
+            "%s%s may have been used since being left on %s; to give up what is there now, run `%s`, or end the decision with --undo"
+                .formatted(
+                    vms.getFirst(),
+                    vms.size() > 1 ? " and %,d more".formatted(vms.size() - 1) : "",
+                    host,
+                    vms.size() > 1
+                        ? Shell.option("waves leave --host", host)
+                        : Shell.command("waves leave", vms.getFirst())));
+  }
+
   private static Finding firstBeside(Host host, Map<AgentState, Finding> ofOutsiders) {
     return ofOutsiders.entrySet().stream()
         .filter(each -> mayStandBeside(each.getKey(), host))
@@ -316,6 +341,8 @@ public final class RackCheck {
                         vms.getFirst(),
                         vms.size() > 1 ? " and others" : "",
                         Shell.option("waves leave --host", host))));
+      } else if (leftInDoubt(host) instanceof Finding doubt && !doubt.isClear()) {
+        found.put(agent, doubt);
       }
     }
     return found;

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.storage.StorageUsers.Kind;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.ShutOffVms;
 import waves.control.ledger.StorageCensus;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.Guest;
@@ -115,12 +116,13 @@ public final class DiskDependents {
    * @param drains those for which the storage in question is to lose power
    */
   public Testimony testify(Set<Long> drains) {
-    return new Testimony(user -> !users.isGivenUp(user, drains));
+    return new Testimony(user -> !users.isGivenUp(user, drains), drains);
   }
 
   /** What the hall will still serve once it is emptied, and disks have gone with their VMs. */
   public List<String> servedAfterwards() {
-    var later = new Testimony(user -> !takesItsDisks(user) && !users.isGivenUp(user, Set.of()));
+    var later =
+        new Testimony(user -> !takesItsDisks(user) && !users.isGivenUp(user, Set.of()), Set.of());
     String hall = ledger.fleet().site().evacuation().from();
     Stream<Finding> served =
         Stream.concat(
@@ -259,8 +261,12 @@ public final class DiskDependents {
     /** Of those among them whose agents follow no proxy, and list only some of their files. */
     private final Finding ofOldAgents;
 
-    private Testimony(Predicate<String> counts) {
+    /** Of the cloud's servers whose disks no agent has seen. Any store may be serving those. */
+    private final Supplier<Finding> neverDefined;
+
+    private Testimony(Predicate<String> counts, Set<Long> drains) {
       this.counts = counts;
+      neverDefined = Suppliers.memoize(() -> neverDefined(drains));
       users.followLedger();
       forwards.followLedger();
       anywhere =
@@ -289,6 +295,25 @@ public final class DiskDependents {
               Finding.unknown(
                   "no agent has said what serves the disks of %s; upgrade the agent there, or give those disks up with `waves leave`"
                       .formatted(vms)));
+    }
+
+    private Finding neverDefined(Set<Long> drains) {
+      return new ShutOffVms(ledger)
+          .neverDefined(drains)
+          .findFirst()
+          .map(server ->
+              Finding.unknown(
+                  "the control plane has %s on %s, where it has no definition, so no agent can say what serves its disks; start or delete it, or give those disks up with `%s`"
+                      .formatted(
+                          server.getKey(),
+                          server.getValue(),
+                          Shell.command("waves leave", server.getKey()))))
+          .orElse(Finding.CLEAR);
+    }
+
+    /** The cloud's servers are looked through only for storage that is otherwise unused. */
+    private Finding unlessNeverDefined(Finding storage) {
+      return storage.isClear() ? neverDefined.get() : storage;
     }
 
     public Finding anywhere() {
@@ -453,7 +478,11 @@ public final class DiskDependents {
             "the agent of %s is too old to tell whether it serves disks; upgrade it"
                 .formatted(host));
       }
-      return own.getServesAtCount() == 0 ? anywhere : servedBy(host).and(anywhere).and(untold);
+      if (own.getServesAtCount() == 0) {
+        return anywhere;
+      }
+      Finding served = servedBy(host).and(anywhere).and(untold);
+      return own.getOwnServers().getAcceptsDisks() ? unlessNeverDefined(served) : served;
     }
 
     /** Whether the host has one of the addresses that the files give this store. */
@@ -486,7 +515,8 @@ public final class DiskDependents {
     }
 
     public Finding ofStore(Store store) {
-      return ofStores.computeIfAbsent(store, _ -> judge(store.name(), addresses(store)));
+      return ofStores.computeIfAbsent(
+          store, _ -> unlessNeverDefined(judge(store.name(), addresses(store))));
     }
 
     private Finding judge(String store, Stream<String> addresses) {

@@ -13,6 +13,7 @@ import waves.control.leader.storage.StorageUsers.Kind;
 import waves.control.leader.storage.StorageUsers.Use;
 import waves.control.ledger.DefinitionCensus;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.ShutOffDefinitions;
 import waves.control.ledger.inventory.SiteIndex;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.AgentState;
@@ -41,6 +42,9 @@ final class StayingUsers {
   /** By host, those of its last listing, which the log may lack or have no room for. */
   private final Map<String, List<Guest>> listed = new HashMap<>();
 
+  /** By host and name, all the definitions that its last listing described. */
+  private final Map<String, Map<String, Guest>> described = new HashMap<>();
+
   private final Map<String, Indexed> indexed = new HashMap<>();
   private final Map<String, Definition> byWords = new HashMap<>();
   private final SetMultimap<Use, String> users = MultimapBuilder.hashKeys().treeSetValues().build();
@@ -52,6 +56,14 @@ final class StayingUsers {
 
   void listed(String host, Listing listing) {
     listed.put(host, new DefinitionCensus(ledger).staying(host, listing));
+    described.put(host, ShutOffDefinitions.described(listing.getShutOffGuestsList()));
+  }
+
+  /** The definition as its host last described it to this leader, unless that host is off. */
+  @Nullable Guest latest(Definition definition) {
+    return ledger.agent(definition.host()).getOff()
+        ? null
+        : described.getOrDefault(definition.host(), Map.of()).get(definition.vm());
   }
 
   /** Call it before any look-up. */

@@ -210,7 +210,8 @@ final class StorageUsers {
   boolean isGivenUp(String user, Set<Long> drains) {
     var shutOff = new ShutOffVms(ledger);
     if (staying.find(user) instanceof StayingUsers.Definition definition) {
-      return shutOff.mayLoseStorage(definition.host(), definition.vm(), drains);
+      return shutOff.mayLoseStorage(
+          definition.host(), definition.vm(), drains, staying.latest(definition));
     }
     return ledger.fleet().find(user) instanceof VmState vm
         && vm.stranded()
