@@ -22,6 +22,7 @@ A lost log or a changed disk leaves the answer open, and `UseSinceLogged` then s
 | What happens to a left VM if nothing can tell? | It stays where it is, and its host is unknown. Ending the decision would move a VM that the operator had told to stay, at every upgrade of an agent. |
 | Is a leftover that ran unseen a leftover again once its VM runs elsewhere? | No. The two runs may have overlapped, and a run that is seen beside the VM's has the same result. |
 | A live migration to a leftover's host logs a start there. | The mark is forgotten when that host settles the attempt, and logged afresh while the VM runs. |
+| A definition that was made and run while no leader was up has no logged mark. | The new leader's row may still say that the VM runs elsewhere. So `NewRivals` lets that definition count as a leftover only once the VM's host has listed the VM to this leader. |
 | A read can come between a listing and its entry in the log. | Racks and stores compare the listing's marks with the logged ones themselves. |
 
 **Cost.** About 40 bytes in the log and 22 in a listing for each definition. A host's record is logged again when a mark changes.

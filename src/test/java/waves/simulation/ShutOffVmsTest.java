@@ -2,11 +2,9 @@ package waves.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Preconditions;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import waves.KnownBug;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
@@ -120,19 +118,27 @@ class ShutOffVmsTest {
   }
 
   @Test
-  @KnownBug("ending-the-evacuation-ends-its-leave-shut-off")
   void anEvacuationsOptionOutlastsItsEnd() {
     Command.Builder evacuate = drill.simulation.evacuation();
     evacuate.getEvacuateBuilder().setLeaveShutOff(true);
     drill.simulation.begin(evacuate);
     drill.pass(30);
-    Preconditions.checkState(drill.lookAtRacks().status().racks().safe().contains("r2"));
+    assertSafe(drill, "r0", "r1", "r2");
 
     var end = Command.newBuilder();
     end.getSteerDrainBuilder().setName("evacuation").setEnd(true);
     drill.ask(end);
-
     assertSafe(drill.pass(5), "r0", "r1", "r2");
+
+    assertThat(drain(AskDrain.newBuilder()).hostsAt(Stage.EMPTY)).isEmpty();
+    var endDrain = Command.newBuilder();
+    endDrain.getSteerDrainBuilder().setName("a2").setEnd(true);
+    drill.ask(endDrain);
+
+    drill.ask(Command.newBuilder().setEvacuate(Evacuate.newBuilder().setAnyway(true)));
+    assertSafe(drill.pass(5), "r0", "r1");
+    drill.ask(end);
+    assertSafe(drill.pass(5), "r0", "r1");
   }
 
   @Test

@@ -142,6 +142,21 @@ class StayingDefinitionsTest {
   }
 
   @Test
+  void aDefinitionThatIsMadeAndRunWhileNoLeaderIsUpIsNoLeftoverOfAVmThatUsedToRun() {
+    hypervisor("b0").boot(VM, LOCAL);
+    survey();
+    assertThat(evacuate()).contains("r0");
+
+    drill.fault(Fault.Action.KILL, Fault.Kind.ALL_SCHEDULERS, 20).pass(1);
+    turn("b0", Power.SHUT_OFF);
+    hypervisor("a0").boot(VM, LOCAL);
+    turn("a0", Power.SHUT_OFF);
+    drill.fault(Fault.Action.PAUSE, "b0", 13).pass(60);
+
+    assertThat(safeRacks().contains("r0")).isEqualTo(hypervisor("a0").shutOff().isEmpty());
+  }
+
+  @Test
   void aLeftoverThatRanUnseenOnItsVmsOwnDiskHoldsNothingNewer() {
     hypervisor("b0").boot(VM, ON_STORE);
     define("a0", ON_STORE);
@@ -250,6 +265,27 @@ class StayingDefinitionsTest {
     }
     drill.pass(60);
     assertThat(safeRacks()).contains("r0", "r1");
+  }
+
+  @Test
+  void aMemberThatAnEvacuationHasLeftStaysLeftWhenAllIsCancelled() {
+    Vm mate = Drill.inGroup(Drill.hall(2).site().vms().getLast());
+    hypervisor("a1").boot(mate);
+    define("a0", ON_STORE);
+    survey(Drill.inGroup(VM), mate);
+    drill.simulation.begin(
+        Command.newBuilder()
+            .setEvacuate(Evacuate.newBuilder().setAnyway(true).setLeaveShutOff(true)));
+    drill.pass(60);
+
+    var cancel = Command.newBuilder();
+    cancel.getCancelBuilder().setEverything(true);
+    drill.ask(cancel);
+    drill.pass(30);
+
+    assertThat(safeRacks()).containsExactly("r0", "r1", "r2", "r3");
+    assertThat(drill.ledger().fleet().splits()).isEmpty();
+    assertThat(hypervisor("a0").shutOff()).containsExactly("vm0");
   }
 
   @Test

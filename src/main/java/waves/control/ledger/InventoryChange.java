@@ -132,6 +132,7 @@ final class InventoryChange {
     if (!next.fromHall().equals(change.old().fromHall())) {
       ledger.transfers().setPreparingSince(0);
     }
+    new ShutOffVms(ledger).forgetEvacuation();
     fleet.scopes().stopEmptying();
     ledger.endStaging();
     ledger.setClock(ledger.clock().forOtherHalls(epochMs));

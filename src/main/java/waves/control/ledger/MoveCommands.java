@@ -284,6 +284,7 @@ record MoveCommands(Ledger ledger, Fleet fleet, long epochMs) {
     }
     if (ends) {
       ledger.keepEmptied();
+      new ShutOffVms(ledger).outlastEvacuation();
       fleet.scopes().stopEmptying();
       fleet.followScopes();
     }

@@ -49,12 +49,12 @@ public record ShutOffVms(Ledger ledger) {
     Set<String> named = Set.copyOf(known.getShutOffList());
     Map<String, Guest> described = ShutOffDefinitions.described(known.getShutOffGuestsList());
     return agent.getLeftList().stream()
+        .filter(one -> stands(one, host))
         .filter(one ->
             one.getDoubted()
                 || (named.contains(one.getVm())
                     && !UseSinceLogged.of(agent, described.get(one.getVm())).upholdsLeaving(agent)))
         .map(LeftVm::getVm)
-        .filter(leftByName(host)::contains)
         .distinct()
         .toList();
   }
@@ -62,11 +62,48 @@ public record ShutOffVms(Ledger ledger) {
   private Set<String> leftByName(String host) {
     Set<String> left = new HashSet<>();
     for (LeftVm one : ledger.agent(host).getLeftList()) {
-      if (one.getDrain() == 0 || drainsOf(host).contains(one.getDrain())) {
+      if (stands(one, host)) {
         left.add(one.getVm());
       }
     }
     return left;
+  }
+
+  private boolean stands(LeftVm decision, String name) {
+    if (!decision.getOfEvacuation()) {
+      return decision.getDrain() == 0 || drainsOf(name).contains(decision.getDrain());
+    }
+    // A later request that empties the host goes by its own option.
+    Fleet fleet = ledger.fleet();
+    return !(fleet.findHost(name) instanceof Host host && isEvacuated(host))
+        && drainsOf(name).stream().allMatch(id -> fleet.hostDrains().get(id).getLeaveShutOff());
+  }
+
+  /**
+   * Call it as an evacuation ends, while it still has its hosts. The VMs that its {@code
+   * --leave-shut-off} has left stay left, since their racks may have lost power.
+   */
+  void outlastEvacuation() {
+    for (Host host : ledger.fleet().racksToEmpty().values()) {
+      if (isEvacuated(host)) {
+        setLeftByEvacuation(
+            ledger.agent(host.name()), rackLeavesAll(host) ? shutOffOn(host.name()) : List.of());
+      }
+    }
+  }
+
+  /** Ends what {@link #outlastEvacuation} has kept, when the evacuation's halls change. */
+  void forgetEvacuation() {
+    List.copyOf(ledger.agents()).forEach(agent -> setLeftByEvacuation(agent, List.of()));
+  }
+
+  private void setLeftByEvacuation(AgentState agent, List<String> vms) {
+    List<LeftVm> left = new ArrayList<>(agent.getLeftList());
+    left.removeIf(LeftVm::getOfEvacuation);
+    vms.forEach(vm -> left.add(LeftVm.newBuilder().setVm(vm).setOfEvacuation(true).build()));
+    if (agent.getIncarnation() > 0 && !left.equals(agent.getLeftList())) {
+      ledger.putAgent(agent.toBuilder().clearLeft().addAllLeft(left).build());
+    }
   }
 
   /** Tells which VMs are to stay on the host if they are shut off there. */
@@ -123,9 +160,8 @@ public record ShutOffVms(Ledger ledger) {
         .anyMatch(one ->
             one.getVm().equals(vm)
                 && !one.getDoubted()
-                && (one.getDrain() == 0
-                    || (drains.contains(one.getDrain())
-                        && drainsOf(host).contains(one.getDrain()))));
+                && (one.getDrain() == 0 || drains.contains(one.getDrain()))
+                && stands(one, host));
   }
 
   /**
@@ -250,12 +286,17 @@ public record ShutOffVms(Ledger ledger) {
   }
 
   private List<String> named(Leave command, String host) {
+    return shutOffOn(host).stream()
+        .filter(vm -> command.getHostsList().contains(host) || command.getVmsList().contains(vm))
+        .toList();
+  }
+
+  private List<String> shutOffOn(String host) {
     Set<String> rows = ledger.fleet().residents(host);
     return Stream.concat(
             ledger.agent(host).getShutOffList().stream(),
             new IdleServers(ledger).on(host).stream().filter(vm -> !rows.contains(vm)))
         .distinct()
-        .filter(vm -> command.getHostsList().contains(host) || command.getVmsList().contains(vm))
         .toList();
   }
 

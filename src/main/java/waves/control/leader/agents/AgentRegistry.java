@@ -72,6 +72,7 @@ public final class AgentRegistry {
 
   public final FlowSummaries flows = new FlowSummaries();
   private final Definers definers;
+  private final NewRivals newRivals;
   private final SharedDisks sharedDisks = new SharedDisks();
   private final Ledger ledger;
   private final SubmittedEntries outbox;
@@ -131,6 +132,7 @@ public final class AgentRegistry {
     sightings = new Sightings(ledger);
     secondCopies = new SecondCopies(ledger, this);
     definers = new Definers(ledger.agents());
+    newRivals = new NewRivals(ledger, sessions::get);
     crossed = new CrossedHalls(ledger);
     impediments = new ImpedimentTracker(ledger, this::reachable);
   }
@@ -564,7 +566,8 @@ public final class AgentRegistry {
             .asInService(
                 host,
                 PausedGuests.asInService(
-                    UnprovedKinds.withheld(host, sent), vm -> isElsewhere(vm, host)),
+                    UnprovedKinds.withheld(host, newRivals.withheld(host, sent)),
+                    vm -> isElsewhere(vm, host)),
                 definers::of);
     return sharedDisks.marked(host, read);
   }
@@ -618,6 +621,7 @@ public final class AgentRegistry {
       unsettled.add(session);
     }
     session.unchecked = false;
+    newRivals.takeWaitingFor(session.host).stream().map(this::session).forEach(this::check);
     impediments.listed(session.host, listing);
     sightings.listed(session.host, listing);
     secondCopies.listed(session.host);
