@@ -33,6 +33,10 @@ public interface SchedulerEffects {
   /** The wall clock. It only stamps records, and times the start and the deadline. */
   long epochMs();
 
+  default LoopClock loopClock() {
+    return LoopClock.INSTANT;
+  }
+
   /**
    * By scheduler, a number that changes whenever it starts on a disk that may be an old copy. It is
    * asked only of a leader.

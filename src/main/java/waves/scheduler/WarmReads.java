@@ -50,7 +50,7 @@ final class WarmReads implements AutoCloseable {
       for (int dryRuns = 0; ; ) {
         Duration rest = BETWEEN_LOOKS;
         if (leads.getAsBoolean()) {
-          rest = Comparators.max(rest, timeToWrite(asLeader.get()).multipliedBy(REST_FOR_WORK));
+          rest = Comparators.max(rest, timeToMake(asLeader).multipliedBy(REST_FOR_WORK));
         } else if (dryRuns < DRY_RUNS && write(dryRun.get())) {
           dryRuns++;
           rest = BETWEEN_DRY_RUNS;
@@ -66,9 +66,11 @@ final class WarmReads implements AutoCloseable {
     }
   }
 
-  private static Duration timeToWrite(Optional<StatusSnapshot> snapshot) throws IOException {
+  /** It includes the time on the decision loop and the wait for it, so a busy leader rests more. */
+  private static Duration timeToMake(Supplier<Optional<StatusSnapshot>> snapshot)
+      throws IOException {
     Stopwatch watch = Stopwatch.createStarted();
-    var _ = write(snapshot);
+    var _ = write(snapshot.get());
     return watch.elapsed();
   }
 

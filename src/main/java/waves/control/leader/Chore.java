@@ -1,6 +1,7 @@
 package waves.control.leader;
 
 import java.util.function.LongSupplier;
+import waves.control.leader.grants.LogSpeed;
 import waves.control.leader.grants.Peak;
 
 /**
@@ -15,10 +16,12 @@ final class Chore {
   private static final double SLOWEST_S = 1;
 
   private final LongSupplier epochMs;
+  private final LogSpeed log;
   private final Peak slowest = new Peak(MEMORY_S);
   private boolean untried = true;
 
-  Chore(LongSupplier epochMs) {
+  Chore(LongSupplier epochMs, LogSpeed log) {
+    this.log = log;
     this.epochMs = epochMs;
   }
 
@@ -35,6 +38,10 @@ final class Chore {
     untried = false;
     long beganMs = epochMs.getAsLong();
     work.run();
-    slowest.note(Math.min((epochMs.getAsLong() - beganMs) / 1000.0, SLOWEST_S), nowS);
+    double spanS = Math.min((epochMs.getAsLong() - beganMs) / 1000.0, SLOWEST_S);
+    slowest.note(spanS, nowS);
+    if (spanS > QUICK_S) {
+      log.choreTook(spanS, nowS);
+    }
   }
 }

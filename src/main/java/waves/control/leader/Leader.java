@@ -168,7 +168,7 @@ public final class Leader {
     disks = new DiskRecorder(ledger, outbox, effects);
     leases = new Leases(tuning, toGrant, effects::faulted, nowS);
     registry = new AgentRegistry(term, ledger, outbox, effects, toGrant, nowS);
-    var speed = new LogSpeed();
+    var speed = new LogSpeed(effects.loopClock());
     flights = new LeaderAttempts(term, ledger, outbox, leases, registry, speed, toGrant, effects);
     prover = new Prover(outbox, leases, speed, toGrant, () -> roundSoon(Urgency.FOLLOW_UP));
     bookings = new BookingTracker(ledger, outbox, registry, prover, effects, nowS);
@@ -202,8 +202,8 @@ public final class Leader {
     usage = new UsageRecorder(ledger, outbox, leases);
     announcer = new Announcer(ledger, outbox, registry, rackCheck, nowS);
     planner = new Supervisor(() -> dispatchers.apply(newEstate()), effects);
-    steers = new Chore(effects::epochMs);
-    reads = new Chore(effects::epochMs);
+    steers = new Chore(effects::epochMs, speed);
+    reads = new Chore(effects::epochMs, speed);
     trace = Optional.ofNullable(effects.leaseTrace()).map(events -> new LeaseTrace(leases, events));
     tickAtS = nowS;
     nextRoundAtS = nowS;

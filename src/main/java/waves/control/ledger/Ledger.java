@@ -118,6 +118,10 @@ public final class Ledger {
   @NotLogged(INDEX)
   private int assumingMtu;
 
+  /** The hosts of {@link #agentsWithShutOffVms}. */
+  @NotLogged(INDEX)
+  private final Set<String> withShutOffVms = new TreeSet<>();
+
   /**
    * What an entry did.
    *
@@ -337,6 +341,11 @@ public final class Ledger {
     return agents.values();
   }
 
+  /** The agents whose hosts have definitions that stay, or VMs that the operator has left. */
+  public List<AgentState> agentsWithShutOffVms() {
+    return withShutOffVms.stream().map(agents::get).toList();
+  }
+
   /** The agents whose hosts the files lack. */
   public List<AgentState> outsiders() {
     if (outsiders == null || !outsidersIn.equals(fleet.files())) {
@@ -462,9 +471,12 @@ public final class Ledger {
   }
 
   private void followAgent(@Nullable AgentState old, @Nullable AgentState next) {
-    if (outsidersIn.findHost(requireNonNull(next != null ? next : old).getHost()) == null) {
+    String host = requireNonNull(next != null ? next : old).getHost();
+    if (outsidersIn.findHost(host) == null) {
       outsiders = null;
     }
+    FleetIndex.list(
+        withShutOffVms, host, next != null && next.getStayingCount() + next.getLeftCount() > 0);
     assumingMtu +=
         (next != null && next.getAssumesMtu() ? 1 : 0)
             - (old != null && old.getAssumesMtu() ? 1 : 0);

@@ -4,6 +4,7 @@ import static com.google.common.math.LongMath.saturatedAdd;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Ascii;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -52,14 +53,14 @@ public final class ListingCheck {
       StorageCensus.compareStrays(ledger, host, listing, record);
       return record.build().equals(noNews) ? null : record.build();
     }
-    Set<String> unexplained = new HashSet<>();
+    Set<String> held = new HashSet<>();
     for (Guest guest : listing.getGuestsList()) {
       if (guest.getState() != GuestState.ABSENT) {
-        unexplained.add(guest.getVm());
+        held.add(guest.getVm());
       }
     }
     for (String vm : ledger.fleet().residents(host)) {
-      boolean listed = unexplained.remove(vm);
+      boolean listed = held.contains(vm);
       VmState known = ledger.fleet().get(vm);
       if (listed && (!known.confirmed() || known.unwatched() || runsAgain(known, listing))) {
         record.addSeen(vm);
@@ -67,18 +68,14 @@ public final class ListingCheck {
         record.addGone(vm);
       }
     }
-    for (Guest guest : listing.getGuestsList()) {
-      if (unexplained.contains(guest.getVm())
-          && isStray(ledger, guest, host)
-          && hasRoom(ledger.fleet(), guest, record.getFoundCount())) {
-        record.addFound(
-            guest.toBuilder()
-                .clearObstacle()
-                .clearAddresses()
-                .clearDiskServers()
-                .clearStorage()
-                .mergeFrom(StorageCensus.merged(ledger, guest, listing)));
-      }
+    for (Guest guest : newcomers(ledger, host, listing.getGuestsList())) {
+      record.addFound(
+          guest.toBuilder()
+              .clearObstacle()
+              .clearAddresses()
+              .clearDiskServers()
+              .clearStorage()
+              .mergeFrom(StorageCensus.merged(ledger, guest, listing)));
     }
     StorageCensus.compareGuests(ledger, host, listing, record);
     StorageCensus.compareStrays(ledger, host, listing, record);
@@ -96,6 +93,20 @@ public final class ListingCheck {
       }
     }
     return record.build().equals(noNews) ? null : record.build();
+  }
+
+  /** Those of a current listing's guests that the ledger is to take in as VMs of this host. */
+  public static List<Guest> newcomers(Ledger ledger, String host, List<Guest> guests) {
+    Set<String> residents = ledger.fleet().residents(host);
+    List<Guest> found = new ArrayList<>(0);
+    for (Guest guest : guests) {
+      if (!residents.contains(guest.getVm())
+          && isStray(ledger, guest, host)
+          && hasRoom(ledger.fleet(), guest, found.size())) {
+        found.add(guest);
+      }
+    }
+    return found;
   }
 
   /**
@@ -243,9 +254,15 @@ public final class ListingCheck {
 
   /** The listed guests that the ledger neither has on the host nor has a move of there. */
   public static List<Guest> unexplained(Ledger ledger, String host, Listing listing) {
-    return listing.getGuestsList().stream()
+    return unexplained(ledger, host, listing.getGuestsList());
+  }
+
+  /** The same, among these of the host's guests. */
+  public static List<Guest> unexplained(Ledger ledger, String host, List<Guest> guests) {
+    Set<String> residents = ledger.fleet().residents(host);
+    return guests.stream()
         .filter(guest -> guest.getState() != GuestState.ABSENT)
-        .filter(guest -> !ledger.fleet().residents(host).contains(guest.getVm()))
+        .filter(guest -> !residents.contains(guest.getVm()))
         .filter(guest -> isAtRest(ledger, guest.getVm(), host))
         .toList();
   }

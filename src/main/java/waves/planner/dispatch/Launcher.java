@@ -5,7 +5,9 @@ import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.PriorityQueue;
 import waves.planner.EvacuationEnd;
@@ -49,6 +51,9 @@ final class Launcher {
    */
   private record Look(NavigableSet<QueueEntry> line, QueueEntry entry, int passes, int passed) {}
 
+  /** The units that share a part of the admission window. */
+  private record Kind(boolean isLocal, int priority) {}
+
   private final ClusterView cluster;
   private final Sampler sampler;
   private final MoveQueue queue;
@@ -70,6 +75,9 @@ final class Launcher {
   private boolean launched;
   private boolean clearing;
   private final List<CommitGroup> inTheWay = new ArrayList<>();
+
+  /** What {@link #isShutOutByOthers} has found since the last unit started. */
+  private final Map<Kind, Boolean> shutOut = new HashMap<>();
 
   private int wave;
 
@@ -121,6 +129,7 @@ final class Launcher {
     window = vacant + groups.underWay();
     launched = false;
     clearing = false;
+    shutOut.clear();
     bringBack(plan, nowS);
     launchSplitGroups(plan, nowS);
     launchPressing(windows.pressing(), plan, nowS);
@@ -300,12 +309,17 @@ final class Launcher {
    * those within halls if it crosses, or the reverse. They can last for minutes.
    */
   private boolean isShutOutByOthers(QueueEntry entry) {
+    return shutOut.computeIfAbsent(
+        new Kind(entry.unit.halls().isLocal(), entry.precedence.priority()), this::isShutOut);
+  }
+
+  private boolean isShutOut(Kind kind) {
     long alike =
         groups.all().stream()
             .filter(group ->
                 !group.convergence().isParked()
-                    && group.halls().isLocal() == entry.unit.halls().isLocal()
-                    && group.priority() >= entry.precedence.priority())
+                    && group.halls().isLocal() == kind.isLocal
+                    && group.priority() >= kind.priority)
             .count();
     return alike < Math.min(window, groups.underWay());
   }
@@ -412,6 +426,7 @@ final class Launcher {
     }
     launched = true;
     mayBegin--;
+    shutOut.clear();
     queue.remove(entry);
 
     // A window binds only the first commit, and the smallest is the quickest to take back.

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import waves.control.leader.LeaderView;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.ListingCheck;
@@ -21,7 +22,6 @@ import waves.control.proto.AgentState;
 import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.control.proto.Listing;
-import waves.control.proto.Reconcile;
 import waves.scheduler.api.Status;
 import waves.site.Host;
 
@@ -36,8 +36,11 @@ final class HostCache {
   /** The hall being emptied, on which it depends whether a silent host counts as unlisted. */
   private String hall = "";
 
-  /** Hosts that a change in the log alone could give a stray, rid of one, or cease to call off. */
-  private final Set<String> watched = new HashSet<>();
+  /**
+   * Hosts that a change in the log alone could give a stray, rid of one, or cease to call off. Each
+   * has the listed guests that this could be said of, and a read looks only at those again.
+   */
+  private final Map<String, List<Guest>> watched = new HashMap<>();
 
   private final Map<Integer, HostFacts> withholding = new TreeMap<>();
 
@@ -53,7 +56,7 @@ final class HostCache {
                   && !known.agent().getOff()
               ? known
               : read(view, host));
-      watchIfNeeded(facts.getLast());
+      watchIfNeeded(view, facts.getLast());
       if (!facts.getLast().connected()) {
         silent.add(host.name());
       }
@@ -103,12 +106,12 @@ final class HostCache {
     }
     changed.forEach(host -> noteIfUnlisted(view, host));
     changed.retainAll(places.keySet());
-    for (String name : watched) {
+    watched.forEach((name, suspects) -> {
       HostFacts known = facts.get(requireNonNull(places.get(name)));
-      if (!read(view, known.host()).equals(known)) {
+      if (!changed.contains(name) && !read(view, known.host(), _ -> suspects).equals(known)) {
         changed.add(name);
       }
-    }
+    });
     if (changed.isEmpty()) {
       return;
     }
@@ -117,7 +120,7 @@ final class HostCache {
     for (String name : changed) {
       int place = requireNonNull(places.get(name));
       HostFacts host = read(view, hosts.get(place));
-      watchIfNeeded(host);
+      watchIfNeeded(view, host);
       if (facts.set(place, host).connected() != host.connected()) {
         silent = shared ? new HashSet<>(silent) : silent;
         shared = false;
@@ -149,14 +152,23 @@ final class HostCache {
   }
 
   private static HostFacts read(LeaderView view, Host host) {
+    return read(view, host, Listing::getGuestsList);
+  }
+
+  /** {@code suspects} gives the guests among which strays are looked for. */
+  private static HostFacts read(
+      LeaderView view, Host host, Function<Listing, List<Guest>> suspects) {
     String name = host.name();
     Ledger ledger = view.ledger();
     Listing listing = view.listing(name);
     List<Status.Stray> strays = List.of();
     Set<String> found = Set.of();
     if (listing != null && view.reachable(name)) {
-      List<Guest> unexplained = ListingCheck.unexplained(ledger, name, listing);
-      found = unexplained.isEmpty() ? found : found(ledger, name, listing);
+      List<Guest> unexplained = ListingCheck.unexplained(ledger, name, suspects.apply(listing));
+      found =
+          ListingCheck.newcomers(ledger, name, unexplained).stream()
+              .map(Guest::getVm)
+              .collect(toSet());
       strays = strays(ledger, name, unexplained, found);
     }
     return new HostFacts(
@@ -170,29 +182,26 @@ final class HostCache {
         new ShutOffDefinitions(ledger).staying(name, listing));
   }
 
-  /** The guests that the leader is about to log as VMs of this host. */
-  private static Set<String> found(Ledger ledger, String host, Listing listing) {
-    return ListingCheck.compare(ledger, host, listing) instanceof Reconcile record
-        ? record.getFoundList().stream().map(Guest::getVm).collect(toSet())
-        : Set.of();
-  }
-
-  private void watchIfNeeded(HostFacts host) {
+  private void watchIfNeeded(LeaderView view, HostFacts host) {
     Listing listing = host.listing();
     withholding.compute(
         requireNonNull(places.get(host.host().name())),
         (_, _) -> listing != null && listing.getWithheldCount() > 0 ? host : null);
-    if (host.agent().getOff()
-        || !host.strays().isEmpty()
-        || host.found() > 0
-        || (listing != null
-            && listing.getGuestsList().stream()
-                .map(Guest::getState)
-                .anyMatch(state -> state == GuestState.PAUSED || state == GuestState.UNKNOWN))) {
-      watched.add(host.host().name());
+    Set<String> residents = view.ledger().fleet().residents(host.host().name());
+    List<Guest> suspects =
+        (listing == null ? List.<Guest>of() : listing.getGuestsList())
+            .stream()
+                .filter(guest -> mayBeLeftOver(guest) || !residents.contains(guest.getVm()))
+                .toList();
+    if (host.agent().getOff() || !suspects.isEmpty()) {
+      watched.put(host.host().name(), suspects);
     } else {
       watched.remove(host.host().name());
     }
+  }
+
+  private static boolean mayBeLeftOver(Guest guest) {
+    return guest.getState() == GuestState.PAUSED || guest.getState() == GuestState.UNKNOWN;
   }
 
   private static List<Status.Stray> strays(

@@ -1,12 +1,18 @@
 package waves.control.leader.grants;
 
 import com.google.common.primitives.Doubles;
+import java.util.ArrayList;
+import java.util.List;
+import waves.control.LoopClock;
 import waves.control.leader.leases.LeaderAttempt;
 import waves.control.leader.leases.Session;
 
 /**
  * How long the log has just been taking to commit. Every pause holds one commit that nothing can
  * cut short, so a guest is better left running through a slow spell.
+ *
+ * <p>A commit is timed until the leader's thread has applied it, since a stopped guest waits as
+ * long. The leader's slow chores do not count, because it runs none while a guest is stopped.
  */
 public final class LogSpeed {
   private static final double MEMORY_S = 1;
@@ -39,6 +45,16 @@ public final class LogSpeed {
 
   public final SteadyLog steady = new SteadyLog();
 
+  private record Span(double fromS, double untilS) {}
+
+  private final LoopClock clock;
+
+  /** The slow chores that have run while the open entry was on its way. */
+  private final List<Span> chores = new ArrayList<>();
+
+  /** The part of {@link #slowest} that committed entries spent waiting for the leader's thread. */
+  private final Peak longestWait = new Peak(MEMORY_S);
+
   private final Peak slowest = new Peak(MEMORY_S);
   private final SlowCommits stalls = new SlowCommits();
   private double openSinceS = LeaderAttempt.NEVER;
@@ -49,18 +65,44 @@ public final class LogSpeed {
   private double floorS = LeaderAttempt.NEVER;
   private double quickestSinceS = Session.LONG_AGO;
 
-  /** One entry is timed at a time. */
-  public void submitted(double nowS) {
-    openSinceS = nowS;
+  public LogSpeed() {
+    this(LoopClock.INSTANT);
   }
 
-  public void committed(double nowS) {
-    slowest.note(Math.min(nowS - openSinceS, SLOWEST_S), nowS);
+  public LogSpeed(LoopClock clock) {
+    this.clock = clock;
+  }
+
+  /** One entry is timed at a time. */
+  public void submitted(double nowS) {
+    openSinceS = clock.presentS(nowS);
+    chores.clear();
+  }
+
+  /** The leader has just spent this long on work that it keeps out of pauses. */
+  public void choreTook(double spanS, double nowS) {
+    if (openSinceS < LeaderAttempt.NEVER) {
+      double untilS = clock.presentS(nowS);
+      chores.add(new Span(untilS - spanS, untilS));
+    }
+  }
+
+  /** Returns how long the entry would have taken in a pause. */
+  public double committed(double nowS) {
+    double committedAtS = clock.committedAtS(nowS);
+    double waitS = nowS - committedAtS;
+    for (Span chore : chores) {
+      waitS -= Math.max(0, chore.untilS - Math.max(chore.fromS, committedAtS));
+    }
+    waitS = Math.max(0, waitS);
+    double spanS = Math.max(0, committedAtS - openSinceS) + waitS;
+    longestWait.note(Math.min(waitS, SLOWEST_S), nowS);
+    slowest.note(Math.min(spanS, SLOWEST_S), nowS);
     // Only a quicker commit shows that a slow spell is over, so the figure fades with commits
     // alone.
     lastS = slowest.at(nowS);
-    stalls.committed(openSinceS, nowS);
-    floorS = Math.min(floorS, nowS - openSinceS);
+    stalls.committed(nowS - spanS, nowS);
+    floorS = Math.min(floorS, spanS);
     openSinceS = LeaderAttempt.NEVER;
     if (nowS - quickestSinceS >= USUAL_S) {
       earliestQuickestS = earlierQuickestS;
@@ -69,6 +111,12 @@ public final class LogSpeed {
       quickestSinceS = nowS;
     }
     quickestS = Math.min(quickestS, commitS(nowS));
+    return spanS;
+  }
+
+  /** Whether the slow commits are slow mostly because the leader's thread is late to apply them. */
+  public boolean isLeaderToBlame(double nowS) {
+    return longestWait.at(nowS) > slowest.at(nowS) / 2;
   }
 
   /** What the next commit should be expected to take. */

@@ -2,6 +2,7 @@ package waves.control.leader.storage;
 
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -55,7 +56,8 @@ final class StayingUsers {
   }
 
   void listed(String host, Listing listing) {
-    listed.put(host, new DefinitionCensus(ledger).staying(host, listing));
+    List<Guest> staying = new DefinitionCensus(ledger).staying(host, listing);
+    listed.compute(host, (_, _) -> staying.isEmpty() ? null : staying);
     described.put(host, ShutOffDefinitions.described(listing.getShutOffGuestsList()));
   }
 
@@ -66,12 +68,14 @@ final class StayingUsers {
         : described.getOrDefault(definition.host(), Map.of()).get(definition.vm());
   }
 
-  /** Call it before any look-up. */
+  /** Call it before any look-up. It reads only the hosts that have or had such a definition. */
   void followLedger() {
     boolean newFiles = !ledger.fleet().files().equals(files);
     files = ledger.fleet().files();
-    for (AgentState agent : ledger.agents()) {
-      String host = agent.getHost();
+    Set<String> hosts = new HashSet<>(Sets.union(listed.keySet(), indexed.keySet()));
+    ledger.agentsWithShutOffVms().forEach(agent -> hosts.add(agent.getHost()));
+    for (String host : hosts) {
+      AgentState agent = ledger.agent(host);
       List<Guest> fresh = agent.getOff() ? List.of() : listed.getOrDefault(host, List.of());
       Indexed old = indexed.getOrDefault(host, NOTHING);
       if (newFiles || !old.listed.equals(fresh) || !old.logged.equals(agent.getStayingList())) {
@@ -92,7 +96,7 @@ final class StayingUsers {
       next.computeIfAbsent(definition.words(), _ -> new HashSet<>()).addAll(uses(guest));
     }
     next.forEach((words, uses) -> uses.forEach(use -> users.put(use, words)));
-    indexed.put(host, new Indexed(logged, fresh, next));
+    indexed.compute(host, (_, _) -> next.isEmpty() ? null : new Indexed(logged, fresh, next));
   }
 
   private Set<Use> uses(Guest guest) {
