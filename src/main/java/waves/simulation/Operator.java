@@ -158,7 +158,8 @@ final class Operator {
                     once.record(reply);
                   } else if (reply.getResult() == Reply.Result.NOT_IN_FORCE) {
                     notInForce.add(command.getId());
-                  } else if (reply.getResult() != Reply.Result.NOT_LEADER) {
+                  } else if (reply.getResult() != Reply.Result.NOT_LEADER
+                      && reply.getResult() != Reply.Result.BUSY) {
                     carry(replica.node, node, () -> once.accept(reply));
                   }
                 },

@@ -14,6 +14,7 @@ import waves.control.Tuning;
 import waves.control.Veto;
 import waves.control.leader.Leader;
 import waves.control.leader.LeaderView;
+import waves.control.ledger.HeavyCommands;
 import waves.control.ledger.Invariants;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.LedgerReplica;
@@ -40,6 +41,7 @@ public final class SchedulerCore {
   private final SchedulerEffects effects;
   private final Set<String> connected = new LinkedHashSet<>();
   final StoredLedger stored = new StoredLedger();
+  private final HeavyCommandQueue heavy = new HeavyCommandQueue(this::movesAreOpen);
   @Nullable Leader leader;
 
   /** The term in which that leader began. */
@@ -109,6 +111,7 @@ public final class SchedulerCore {
     Notices.announce(stored.era(), done.applied().attempts(), effects);
     if (leader != null) {
       leader.applied(term, done.entry(), done.applied(), nowS);
+      heavy.review(nowS);
     }
   }
 
@@ -149,6 +152,7 @@ public final class SchedulerCore {
     stored.discardDraft();
     if (former != null) {
       former.resign();
+      heavy.close();
     }
   }
 
@@ -202,6 +206,7 @@ public final class SchedulerCore {
   public void wake(double nowS) {
     if (leader != null) {
       leader.wake(nowS);
+      heavy.review(nowS);
     }
   }
 
@@ -212,11 +217,18 @@ public final class SchedulerCore {
 
   /** The same for an entry with a command, whose inventory may be an edit of the ledger's. */
   public void command(Entry.Builder asked, Veto veto, Consumer<Reply> replyTo, double nowS) {
-    if (leader == null) {
+    if (!(leader instanceof Leader now)) {
       replyTo.accept(Reply.getDefaultInstance());
+    } else if (HeavyCommands.isHeavy(asked.getCommand(), ledger())) {
+      heavy.add(
+          asked.getCommand(), (then, atS) -> now.command(asked, veto, then, atS), replyTo, nowS);
     } else {
-      leader.command(asked, veto, replyTo, nowS);
+      now.command(asked, veto, replyTo, nowS);
     }
+  }
+
+  private boolean movesAreOpen() {
+    return !ledger().attempts().all().isEmpty() || !ledger().transfers().all().isEmpty();
   }
 
   /** Shows all that committed before the call, or nothing if this replica does not lead. */

@@ -4,6 +4,7 @@ import com.google.common.io.ByteStreams;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import java.io.IOException;
+import java.io.InputStream;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.logging.EventLog;
 
@@ -46,16 +47,11 @@ final class Bodies {
   /** Room for this request's body, to be taken before it is read. */
   Share admit(Context context) {
     int length = length(context);
-    try {
-      long leastBytes = CommandSize.leastOf(length);
-      if (isProtobuf(context)) {
-        requireHeap(leastBytes, IDLE_HEAP_MIB, HEAP_A_COMMAND_BYTE);
-      } else {
-        requireHeap(leastBytes, 0, HEAP_A_JSON_BYTE);
-      }
-    } catch (HttpRefusal tooLarge) {
-      skip(context);
-      throw tooLarge;
+    boolean protobuf = isProtobuf(context);
+    int keptMib = protobuf ? IDLE_HEAP_MIB : 0;
+    int parts = protobuf ? HEAP_A_COMMAND_BYTE : HEAP_A_JSON_BYTE;
+    if (!fits(CommandSize.leastOf(length), keptMib, parts)) {
+      throw needsMoreHeap(measureUnread(context), keptMib, parts);
     }
     String client = ApiGate.client(context);
     if (length >> 10 < LEAST_KIB) {
@@ -80,15 +76,31 @@ final class Bodies {
     return memory.reserve(client, heapBytes + workBytes);
   }
 
-  /** Refuses what needs more than one of so many parts of the heap beyond {@code keptMib}. */
   private void requireHeap(long bytes, int keptMib, int parts) {
-    long needMib = bytes >> 20;
-    if (needMib > Math.max(0, heapMib - keptMib) / parts) {
-      throw new HttpRefusal(
-          HttpStatus.CONTENT_TOO_LARGE,
-          "This command needs about %d MiB of memory, so every scheduler needs a heap of %d MiB, and this one has %d. Raise -Xmx in WAVES_JAVA_OPTS."
-              .formatted(needMib, keptMib + parts * needMib, heapMib));
+    if (!fits(bytes, keptMib, parts)) {
+      throw needsMoreHeap(bytes, keptMib, parts);
     }
+  }
+
+  /** Whether it needs at most one of so many parts of the heap beyond {@code keptMib}. */
+  private boolean fits(long bytes, int keptMib, int parts) {
+    return bytes >> 20 <= Math.max(0, heapMib - keptMib) / parts;
+  }
+
+  private HttpRefusal needsMoreHeap(long bytes, int keptMib, int parts) {
+    long needMib = bytes >> 20;
+    return new HttpRefusal(
+        HttpStatus.CONTENT_TOO_LARGE,
+        "This command needs about %d MiB of memory, so every scheduler needs a heap of %d MiB, and this one has %d. Raise -Xmx in WAVES_JAVA_OPTS."
+            .formatted(needMib, keptMib + parts * needMib, heapMib));
+  }
+
+  /** What a body that is too large to keep would take, so that its refusal names the right heap. */
+  private static long measureUnread(Context context) {
+    InputStream body = context.bodyInputStream();
+    return isProtobuf(context)
+        ? CommandSize.ofProtobuf(body, length(context)).heapBytes()
+        : CommandSize.ofJson(body, length(context));
   }
 
   static byte[] read(Context context) {

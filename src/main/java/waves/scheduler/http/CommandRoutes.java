@@ -135,6 +135,8 @@ final class CommandRoutes {
                 intake == null ? 0 : intake.site().vms().size() / VMS_A_MILLISECOND));
     if (reply.getResult() == Reply.Result.NOT_LEADER) {
       throw new HttpRefusal.NotLeader();
+    } else if (reply.getResult() == Reply.Result.BUSY) {
+      throw new HttpRefusal(HttpStatus.TOO_MANY_REQUESTS, reply.getMessage());
     }
     return Ack.of(command.getId(), reply);
   }

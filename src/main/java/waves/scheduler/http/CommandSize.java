@@ -7,7 +7,9 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.WireFormat;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.Inventory;
@@ -50,8 +52,12 @@ final class CommandSize {
     return (long) COPIES * length;
   }
 
-  /** For parsing the text, after which the command itself is measured. */
   static long ofJson(byte[] body) {
+    return ofJson(new ByteArrayInputStream(body), body.length);
+  }
+
+  /** For parsing the text, after which the command itself is measured. */
+  static long ofJson(InputStream body, int length) {
     long tokens = 0;
     try (JsonParser parser = Json.MAPPER.createParser(body)) {
       while (parser.nextToken() != null) {
@@ -60,18 +66,22 @@ final class CommandSize {
     } catch (IOException e) {
       throw CommandReader.notACommand(e);
     }
-    return leastOf(body.length) + BYTES_A_JSON_TOKEN * tokens;
+    return leastOf(length) + BYTES_A_JSON_TOKEN * tokens;
+  }
+
+  static Measured ofProtobuf(byte[] body) {
+    return ofProtobuf(new ByteArrayInputStream(body), body.length);
   }
 
   /** Also refuses a command with too many names, or with a field that this release would ignore. */
-  static Measured ofProtobuf(byte[] body) {
+  static Measured ofProtobuf(InputStream body, int length) {
     var size = new CommandSize();
     try {
       size.measure(CodedInputStream.newInstance(body), Command.getDescriptor());
     } catch (IOException e) {
       throw CommandReader.notACommand(e);
     }
-    return new Measured(leastOf(body.length) + size.heapBytes, size.work);
+    return new Measured(leastOf(length) + size.heapBytes, size.work);
   }
 
   private void measure(CodedInputStream in, Descriptor type) throws IOException {
