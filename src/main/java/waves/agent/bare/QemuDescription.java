@@ -19,7 +19,7 @@ import waves.site.Json;
  * What a source tells a destination of a guest, since the start program may give it other files.
  *
  * @param postscript identifies each file that it writes its memory to, and may have {@link
- *     Tokens#OFFER}, an offer of {@link Multifd} channels, and a figure for {@link Preallocation}
+ *     Tokens#OFFER} and an offer of {@link Multifd} channels
  * @param idle why the guest is not executing, or null if it is
  */
 record QemuDescription(OpenDisks disks, List<String> postscript, @Nullable Idle idle) {
@@ -50,7 +50,6 @@ record QemuDescription(OpenDisks disks, List<String> postscript, @Nullable Idle 
       throws IOException {
     List<String> files = new ArrayList<>(List.of(Tokens.OFFER));
     files.addAll(offers);
-    files.addAll(Preallocation.OWN.offer(source));
     for (MemoryBackend backend : MemoryBackend.withFiles(source)) {
       files.add(RealPath.of(backend.file()).identity());
     }

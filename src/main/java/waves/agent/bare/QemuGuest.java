@@ -514,7 +514,7 @@ final class QemuGuest implements DrivenGuest {
   private IncomingMigration receiveThrough(Starter starter, Path start, long attempt)
       throws IOException {
     try {
-      starter.awaitAnswering(monitor, described);
+      starter.awaitAnswering(monitor);
       Qmp qmp = monitor.require();
       described.requireOwnMemory(vm, qmp);
       if (!RunState.isEmpty(qmp)) {

@@ -63,11 +63,8 @@ final class Starter {
     return log;
   }
 
-  /**
-   * The program may become QEMU, or end with status 0 once it has handed QEMU to another. Any
-   * {@link Preallocation} counts as part of the start, since QEMU answers nothing meanwhile.
-   */
-  void awaitAnswering(Monitor monitor, QemuDescription source) throws IOException {
+  /** The program may become QEMU, or end with status 0 once it has handed QEMU to another. */
+  void awaitAnswering(Monitor monitor) throws IOException {
     var fence = new AtomicReference<SocketChannel>();
     monitor.await(
         limit,
@@ -84,9 +81,8 @@ final class Starter {
           return fence.get() != null;
         });
     spent = true;
-    try (Qmp qmp =
-        Qmp.over(Objects.requireNonNull(fence.get()), monitor.toString(), limit, _ -> {})) {
-      Preallocation.OWN.apply(qmp, source.postscript());
+    try {
+      Qmp.over(Objects.requireNonNull(fence.get()), monitor.toString(), limit, _ -> {}).close();
     } catch (IOException e) {
       throw new IOException("%s as it started: %s".formatted(e.getMessage(), log.lastWords()), e);
     }
