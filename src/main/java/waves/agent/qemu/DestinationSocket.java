@@ -25,8 +25,8 @@ import waves.net.SecureSocket;
  *
  * <p>With those, QEMU's main loop waits whenever a new connection has yet to say what it is, or the
  * main channel marks a sync that another has yet to bring. It answers no monitor meanwhile, and
- * would wait for good if the stream ended there. So no connection is made before its first bytes,
- * and each mark is held back until every channel has been given its sync.
+ * would wait for good if the stream ended there. So no connection is made before its whole greeting
+ * has come, and each mark is held back until every channel has been given its sync.
  */
 public final class DestinationSocket implements WritableByteChannel, SideChannels.Receiving {
   /**
@@ -164,6 +164,8 @@ public final class DestinationSocket implements WritableByteChannel, SideChannel
     private final SocketChannel socket = open();
     private final MultifdPackets packets = new MultifdPackets();
 
+    private final ByteBuffer greeting = ByteBuffer.allocate(MultifdPackets.GREETING_BYTES);
+
     /** How many QEMU has been given. Guarded by the lock of the whole. */
     private long syncs;
 
@@ -172,12 +174,25 @@ public final class DestinationSocket implements WritableByteChannel, SideChannel
     @Override
     public int write(ByteBuffer from) throws IOException {
       int length = from.remaining();
-      if (!socket.isConnected() && path instanceof Path listener) {
+      while (greeting.hasRemaining() && from.hasRemaining()) {
+        if (!greeting.put(from.get()).hasRemaining()) {
+          greet();
+        }
+      }
+      pass(from);
+      return length;
+    }
+
+    private void greet() throws IOException {
+      if (path instanceof Path listener) {
         socket.connect(UnixDomainSocketAddress.of(listener));
         forgetPathIfUnused();
       }
-      // QEMU reads nothing after a sync until it has the mark, so each counts as soon as it is
-      // written.
+      pass(greeting.duplicate().flip());
+    }
+
+    /** QEMU reads nothing after a sync until it has the mark, so each counts once it is written. */
+    private void pass(ByteBuffer from) throws IOException {
       for (int limit = from.limit(); from.position() < limit; from.limit(limit)) {
         boolean synced = packets.limitToSync(from);
         writeAll(socket, from);
@@ -188,7 +203,6 @@ public final class DestinationSocket implements WritableByteChannel, SideChannel
           }
         }
       }
-      return length;
     }
 
     @Override

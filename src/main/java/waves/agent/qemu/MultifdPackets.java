@@ -9,8 +9,9 @@ import java.nio.ByteBuffer;
  * the pages unread.
  */
 final class MultifdPackets {
+  static final int GREETING_BYTES = 64;
+
   private static final int MAGIC = 0x11223344;
-  private static final int GREETING_BYTES = 64;
 
   /** Before its pages, a packet has fixed fields and room for the addresses of 128. */
   private static final int PACKET_BYTES = 320 + 128 * Long.BYTES;

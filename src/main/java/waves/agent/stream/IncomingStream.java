@@ -24,7 +24,10 @@ public final class IncomingStream implements Closeable {
   public static final int NOTE_BYTES = 28;
 
   private static final int MOST_NOTES = 256;
-  private static final int MAX_LANES = 160;
+
+  /** A source opens up to 33 connections on each long path. */
+  private static final int MAX_LANES = 512;
+
   private static final double HURRIED_FOR_S = 0.1;
 
   final Identity source;

@@ -37,6 +37,7 @@ final class Lane {
   final OutgoingStream stream;
   final Route route;
   final Pacer pacer;
+  final Handshakes handshakes;
 
   /** It changes only under the lock. */
   volatile WireCost cost;
@@ -47,10 +48,12 @@ final class Lane {
   private int fullPayloadBytes;
   private double pathS;
   private boolean starved;
+  private int unpaidHandshakes;
   private boolean closed;
 
   Lane(OutgoingStream stream, Route route, double owedUntilS) {
     this.pacer = new Pacer(owedUntilS, stream.settings.scale());
+    this.handshakes = new Handshakes(pacer, stream.settings.scale());
     this.stream = stream;
     this.route = route;
     this.cost = new WireCost(stream.settings.scale(), route.mtu());
@@ -219,6 +222,22 @@ final class Lane {
     }
   }
 
+  /**
+   * Waits for a handshake's tokens. No frame goes meanwhile, since the open connections would take
+   * all of a small lease.
+   */
+  void awaitTokens(double seconds) {
+    unpaidHandshakes++;
+    await(seconds);
+    if (--unpaidHandshakes == 0) {
+      each(LaneConnection::poke);
+    }
+  }
+
+  boolean isSavingForHandshake() {
+    return unpaidHandshakes > 0;
+  }
+
   /** Waits, while dialling, for a change or for a time. */
   @SuppressWarnings("WaitNotInLoop") // The callers loop.
   void await(double seconds) {
@@ -229,8 +248,12 @@ final class Lane {
     }
   }
 
-  void wake() {
+  void wakeDiallers() {
     changed.signalAll();
+  }
+
+  void wake() {
+    wakeDiallers();
     each(LaneConnection::poke);
   }
 
@@ -254,7 +277,7 @@ final class Lane {
     closed = true;
     pacer.renew(Lease.NONE, stream.settings.nowS());
     each(LaneConnection::closeUnlessAnswered);
-    changed.signalAll();
+    wakeDiallers();
   }
 
   /** After {@link #close}, and without the lock: waits until the kernel has dropped its bytes. */

@@ -293,7 +293,7 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
       double nowS = stream.settings.nowS();
       double deadAtS = requireAlive(nowS);
       hungryForBytes = 0;
-      if (!isOpen() || !pacer.live(nowS)) {
+      if (!isOpen() || !pacer.live(nowS) || lane.isSavingForHandshake()) {
         seat.comeBack(deadAtS, deadAtS);
         return NO_FRAME;
       }
@@ -392,7 +392,7 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
       if (pacer.live(nowS) && unanswered.spentBytes() + wireBytes > pacer.allowanceBytes()) {
         throw new IOException("the allowance is too small for the TLS handshake");
       }
-      lane.await(waitS);
+      lane.awaitTokens(waitS);
     }
   }
 
@@ -420,7 +420,10 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
       double sentAtS = unanswered.answer(frames, atS);
       stream.answered(sentAtS);
       lane.answered(sentAtS);
-      open = true;
+      if (!open) {
+        open = true;
+        strand.opened();
+      }
     }
     if (wasOpen) {
       channel.intake.wantMore();

@@ -22,6 +22,7 @@ final class Strand {
   private final OutgoingStream stream;
   private @Nullable LaneConnection connection;
   private double diallingSinceS;
+  private boolean isQueued;
   private String lastFailure = "";
 
   private Strand(Lane lane, OutgoingChannel channel, int index) {
@@ -53,7 +54,15 @@ final class Strand {
 
   /** Since when it has waited for the destination: infinite if it waits for nothing. */
   double waitingSinceS() {
-    return connection == null ? diallingSinceS : connection.waitingSinceS(diallingSinceS);
+    double sinceS =
+        connection == null ? diallingSinceS : connection.waitingSinceS(diallingSinceS);
+    return isQueued ? lane.handshakes.waitingSinceS(sinceS) : sinceS;
+  }
+
+  /** The destination has accepted its connection. */
+  void opened() {
+    lane.handshakes.succeeded(this, stream.settings.nowS());
+    lane.wakeDiallers();
   }
 
   /** Its connection has ended, or could not be made. */
@@ -89,7 +98,21 @@ final class Strand {
         });
   }
 
-  /** Waits until a time, and returns a connection yet to be dialled, if there is to be one. */
+  /** Returns false if the lane is closed first. */
+  private boolean awaitTurn() {
+    lane.handshakes.enqueue(this);
+    lane.wakeDiallers();
+    isQueued = true;
+    while (!lane.isClosed() && !lane.handshakes.tryStart(this, stream.settings.nowS())) {
+      lane.await(Double.POSITIVE_INFINITY);
+    }
+    diallingSinceS = waitingSinceS();
+    isQueued = false;
+    lane.wakeDiallers();
+    return !lane.isClosed();
+  }
+
+  /** Waits until a time and for its turn, and returns a connection yet to be dialled, if there is to be one. */
   private @Nullable LaneConnection replaceAt(double atS) {
     stream.lock.lock();
     try {
@@ -99,9 +122,11 @@ final class Strand {
       if (lane.isClosed()) {
         return null;
       }
-      diallingSinceS = waitingSinceS();
       if (connection != null) {
         connection.writeOff();
+      }
+      if (!awaitTurn()) {
+        return null;
       }
       connection =
           new LaneConnection(

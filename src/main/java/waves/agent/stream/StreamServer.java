@@ -30,7 +30,9 @@ import waves.net.SecureSocket;
 /** Accepts lanes, each only for an expected stream and only from that stream's source host. */
 public final class StreamServer implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(StreamServer.class);
-  private static final int MAX_CONNECTIONS = 512;
+
+  /** Of connections that have yet to name their stream. Each stream limits its own. */
+  private static final int MAX_GREETINGS = 512;
 
   /** A source may hear of an admission before its destination does. */
   private static final long EARLY_LANE_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -49,7 +51,7 @@ public final class StreamServer implements Closeable {
     this.settings = settings;
 
     try {
-      listener.socket().bind(address.resolve(), MAX_CONNECTIONS);
+      listener.socket().bind(address.resolve(), MAX_GREETINGS);
       if (settings.scale() == 1) {
         new KernelSocket(listener.getLocalAddress(), null).setTrafficClass(TlsChannel.LOWER_EFFORT);
       }
@@ -154,13 +156,13 @@ public final class StreamServer implements Closeable {
     while (listener.isOpen()) {
       try {
         SocketChannel tcp = listener.accept();
-        if (open.size() < MAX_CONNECTIONS) {
+        if (greeting.size() < MAX_GREETINGS) {
           open.add(tcp);
           greeting.add(tcp);
           double atS = settings.nowS();
           StreamThreads.named("lane-greeter").start(() -> greet(tcp, atS));
         } else {
-          LOG.warn("refused a lane: {} are open", MAX_CONNECTIONS);
+          LOG.warn("refused a lane: {} are being opened", MAX_GREETINGS);
           tcp.close();
         }
       } catch (IOException e) {

@@ -25,11 +25,13 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.agent.compression.ZstdCodec;
+import waves.control.Tuning;
 import waves.net.Address;
 import waves.net.CertificateAuthority;
 import waves.net.Credentials;
 import waves.net.Identity;
 import waves.net.ProcessClock;
+import waves.site.Limits;
 
 /** Streams of real bytes at rates where the pumps call the hypervisors, which stall and fail. */
 class FastStreamTest implements OutgoingStream.Listener {
@@ -204,6 +206,21 @@ class FastStreamTest implements OutgoingStream.Listener {
     await(() -> events.contains("confirmed"));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, Limits.MOST_SIDE_CHANNELS})
+  void everyChannelOpensAndResumesUnderTheLeastAllowance(int sides) {
+    var trickle = new Lease(80_000, Tuning.LEAST_REAL_ALLOWANCE_BYTES, POSITIVE_INFINITY);
+    prepare(sides);
+    start(trickle);
+    awaitMoreOnEverySide();
+    assertThat(tap.connections.get()).isEqualTo(1 + sides);
+
+    outgoing.lease(Map.of());
+    outgoing.lease(Map.of(tap.route("one", 0), trickle));
+    awaitMoreOnEverySide();
+    assertThat(tap.connections.get()).isEqualTo(2 * (1 + sides));
+  }
+
   /** QEMU gives no more on any channel until the destination has what each has given so far. */
   @Test
   void noChannelHoldsItsBytesBackToFillABatch() throws IOException {
@@ -254,6 +271,16 @@ class FastStreamTest implements OutgoingStream.Listener {
     outgoing.lease(Map.of(tap.route("one", 0), lease));
     outgoing.start(
         sources.getFirst(), List.copyOf(sources.subList(1, sources.size())), ZstdCodec::new);
+  }
+
+  private void awaitMoreOnEverySide() {
+    List<Hypervisor> sides = destinations.subList(1, destinations.size());
+    int[] before = sides.stream().mapToInt(side -> side.channel.keptBytes()).toArray();
+    for (int i = 0; i < before.length; i++) {
+      MemoryChannel side = sides.get(i).channel;
+      long enoughBytes = before[i] + Tuning.LEAST_REAL_ALLOWANCE_BYTES;
+      await(() -> side.keptBytes() > enoughBytes);
+    }
   }
 
   private void awaitAnswerToLaterFrame() {

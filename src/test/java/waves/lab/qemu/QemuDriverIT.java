@@ -127,6 +127,17 @@ final class QemuDriverIT extends HypervisorContract {
   }
 
   @Test
+  void aDestinationAnswersAfterASideChannelEndsWithinItsFirstBytes() throws IOException {
+    sideChannels = 2;
+    try (WritableByteChannel in = receive(source, destination)) {
+      SideChannels.ofReceiving(in).getFirst().write(ByteBuffer.wrap(new byte[] {0x11}));
+      assertThat(states(destination)).containsExactly(Guest.State.RECEIVING);
+    }
+    destination.destroy(VM, 1);
+    assertThat(destination.guests()).isEmpty();
+  }
+
+  @Test
   void aGuestOnSideChannelsIsThrottledInItsFirstAttemptAndFindsItsMemoryIntact()
       throws IOException {
     sideChannels = 2;
