@@ -53,6 +53,9 @@ final class Lane {
 
   Lane(OutgoingStream stream, Route route, double owedUntilS) {
     this.pacer = new Pacer(owedUntilS, stream.settings.scale());
+    if (Route.isReal(route.address(), stream.settings.scale())) {
+      pacer.expectRetransmissions();
+    }
     this.handshakes = new Handshakes(pacer, stream.settings.scale());
     this.stream = stream;
     this.route = route;

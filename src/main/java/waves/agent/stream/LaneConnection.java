@@ -265,8 +265,8 @@ final class LaneConnection implements Pump.Client, Replies.Listener {
   }
 
   /**
-   * The kernel retransmits unasked, so that is paid for afterwards, out of the frames to come. It
-   * also knows of a path whose packets are smaller than the site says.
+   * The kernel retransmits unasked, so that is paid for afterwards, out of the {@link
+   * RepeatReserve}. It also knows of a path whose packets are smaller than the site says.
    */
   private void followKernel() throws IOException {
     double nowS = stream.settings.nowS();

@@ -10,7 +10,7 @@ import java.util.List;
  */
 final class LaneStalls {
   /** The span over which a budget is counted. */
-  private static final double WINDOW_S = 1;
+  static final double WINDOW_S = 1;
 
   /** The link's second may be this much longer than the agent's. */
   private static final double CLOCK_ERROR_S = 0.005;
@@ -38,7 +38,8 @@ final class LaneStalls {
   }
 
   /**
-   * How much of what its leases have given the lane must leave unspent now.
+   * How much of what its leases have given the lane must leave unspent now. It is negative if the
+   * lane has room to spare.
    *
    * @param sureUntilS until when it can count on its rate, to fall behind again
    */
@@ -46,7 +47,7 @@ final class LaneStalls {
     while (!stalls.isEmpty() && nowS > stalls.getFirst().toS + WINDOW_S + CLOCK_ERROR_S) {
       stalls.removeFirst();
     }
-    double least = 0;
+    double least = Double.NEGATIVE_INFINITY;
     for (Stall stall : stalls) {
       double leftS = Math.min(stall.fromS + WINDOW_S - CLOCK_ERROR_S, sureUntilS) - nowS;
       least = Math.max(least, stall.behindBytes - stall.bytesPerS * Math.max(0, leftS));

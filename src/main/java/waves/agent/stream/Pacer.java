@@ -2,6 +2,7 @@ package waves.agent.stream;
 
 import static waves.control.Tuning.MOST_BURST_S;
 
+import org.jspecify.annotations.Nullable;
 import waves.control.RoundTrip;
 
 /**
@@ -42,6 +43,7 @@ final class Pacer {
   private double settledBytes;
   private double debtBytes;
   private boolean hungry;
+  private @Nullable RepeatReserve repeats;
 
   /** What the leases gave for the time that the clock doubts. */
   private double withheldBytes;
@@ -51,6 +53,11 @@ final class Pacer {
     this.scale = scale;
     this.owedUntilS = owedUntilS;
     filledAtS = owedUntilS;
+  }
+
+  /** Its path has packets to lose. Call it before the first lease. */
+  void expectRetransmissions() {
+    repeats = new RepeatReserve();
   }
 
   /** Returns whether that does more than prolong a live lease. */
@@ -87,7 +94,7 @@ final class Pacer {
   private double spareBytes(Lease counted) {
     double sureForS = Math.min(counted.untilS() - filledAtS, MOST_BURST_S);
     double timeS = clock.timeS(filledAtS);
-    return unspentBytes() - stalls.leastBehindBytes(timeS + sureForS, timeS);
+    return unspentBytes() - Math.max(0, stalls.leastBehindBytes(timeS + sureForS, timeS));
   }
 
   private double sureBytesPerS() {
@@ -126,13 +133,23 @@ final class Pacer {
 
   /** Whether it has saved up more tokens than a lane that keeps up with its lease ever does. */
   boolean isBehind() {
-    return tokens > BEHIND_S * lease.bytesPerS();
+    return freeTokens() > BEHIND_S * lease.bytesPerS();
   }
 
   /** What may be spent now. */
   double tokens(double nowS) {
     fill(nowS);
-    return live(nowS) ? Math.clamp(Math.min(tokens, spareBytes(lease)), 0, headroom()) : 0;
+    return live(nowS) ? Math.clamp(Math.min(freeTokens(), spareBytes(lease)), 0, headroom()) : 0;
+  }
+
+  /** Those that are not kept for retransmissions. */
+  private double freeTokens() {
+    if (repeats == null) {
+      return tokens;
+    }
+    double roundTripS = roundTrip.seconds();
+    return Math.min(
+        tokens, repeats.spareBytes(unspentBytes(), unansweredBytes(), bytesPerS(), roundTripS));
   }
 
   /** How long until these bytes may be spent: infinite if that takes a lease or an ack. */
@@ -153,6 +170,9 @@ final class Pacer {
     }
     tokens -= bytes;
     spentBytes += bytes;
+    if (repeats != null) {
+      repeats.spent(unspentBytes());
+    }
   }
 
   /** These bytes have gone with no tokens. Nothing more does until they are paid for. */
@@ -251,6 +271,9 @@ final class Pacer {
     tokens = keptBytes;
     if (tokens > headroom()) {
       stalls.note(unspentBytes() - headroom(), lease.bytesPerS(), clock.timeS(nowS));
+    }
+    if (repeats != null) {
+      repeats.note(unspentBytes(), headroom(), lease.bytesPerS(), clock.timeS(nowS));
     }
   }
 }

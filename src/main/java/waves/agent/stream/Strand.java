@@ -54,8 +54,7 @@ final class Strand {
 
   /** Since when it has waited for the destination: infinite if it waits for nothing. */
   double waitingSinceS() {
-    double sinceS =
-        connection == null ? diallingSinceS : connection.waitingSinceS(diallingSinceS);
+    double sinceS = connection == null ? diallingSinceS : connection.waitingSinceS(diallingSinceS);
     return isQueued ? lane.handshakes.waitingSinceS(sinceS) : sinceS;
   }
 
@@ -112,7 +111,10 @@ final class Strand {
     return !lane.isClosed();
   }
 
-  /** Waits until a time and for its turn, and returns a connection yet to be dialled, if there is to be one. */
+  /**
+   * Waits until a time and for its turn, and returns a connection yet to be dialled, if there is to
+   * be one.
+   */
   private @Nullable LaneConnection replaceAt(double atS) {
     stream.lock.lock();
     try {

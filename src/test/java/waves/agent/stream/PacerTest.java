@@ -9,7 +9,6 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import waves.KnownBug;
 import waves.control.Tuning;
 
 class PacerTest {
@@ -66,8 +65,8 @@ class PacerTest {
   }
 
   @Test
-  @KnownBug(value = "retransmissions-are-not-charged", failsWith = "the second's bytes")
   void aSecondHoldsTheRetransmissionsAtItsEndToo() {
+    pacer.expectRetransmissions();
     pacer.renew(new Lease(1000, 100, 10), 0);
     for (int step = 0; step <= 10; step++) {
       pacer.settle(pacer.unansweredBytes(), 1 + 0.1 * Math.max(0, step - 1));
