@@ -28,7 +28,7 @@ sender with the pacer's rule, a rate of 2 MB/s and an allowance of 40 kB, for 20
 
 No run passed the bound, so neither could be shown to mend anything, and neither was built into the agent. The kernel's pacing would forbid the bursts by which a lane makes up for stalls, and half an
 allowance halves the rate of a long path. The kernel at hand had no `netem`, so long paths, where more is unacknowledged, were not measured.
-`PacerTest.aSecondHoldsTheRetransmissionsAtItsEndToo` shows the gap in the rule, and is expected to fail.
+`PacerTest.aSecondHoldsTheRetransmissionsAtItsEndToo` showed the gap in the rule.
 
 ## The same two, built into the agent
 
@@ -44,4 +44,23 @@ The worst case was aimed at. Every 2 s, for 24 s, the path stalled for 40 ms, an
 At an MTU of 1,500, with 40% lost for 150 ms, the worst seconds were 91.4%, 90.2% and 61.2%. So again no run passed the bound: TCP slows down as it retransmits, and the allowance is full meanwhile.
 
 Neither was kept. Half an allowance costs a third of the rate, and still covers only one repeat of each byte. The kernel's pacing made no difference that could be measured. It is the only true bound, but each of a lane's connections would need
-a fixed share of its rate, and it would pace a stopped guest's last bytes twice. Those costs were not measured at real rates. The gap in the rule stays.
+a fixed share of its rate, and it would pace a stopped guest's last bytes twice. Those costs were not measured at real rates.
+
+## A reserve in each second
+
+Half an allowance was dear because it paid for a repeat in every round trip. The promise needs only one in each second. No byte is repeated within a round trip of its sending, and the lane stops once its allowance is full.
+So one repeat of everything passes the lease by a margin at most, on any path, and only if the same second began with a stall.
+
+A lane on a real path now remembers how far it lagged a second ago, and sends a frame only if that second would still hold every unanswered byte twice (`RepeatReserve`).
+A margin that grows with the loss just seen was weighed and not built, since it leaves a path's first loss uncovered.
+
+| `RepeatReserveTest`, a margin of 5 ms | worst second, of rate plus allowance: before, after | rate reached: before, after |
+| --- | --- | --- |
+| a round trip of 1 ms, with stalls of up to 12 ms | 100.15%, 99.90% | 100.0%, 99.9% |
+| 30 ms, with no stalls | 100.00%, 99.76% | 100.0%, 99.5% |
+| 30 ms, with those stalls | 100.48%, 99.76% | 100.0%, 99.5% |
+
+**Cost.** Up to 0.5% of the rate on a long path, in that model. Loopback and scaled labs have no packets to lose, and keep no reserve.
+
+**What is left.** A byte that the kernel sends a third time, before the agent has read its count, is still charged afterwards. That takes two losses of one byte within 5 ms, or while the agent is frozen.
+Only the kernel's pacing could bound that. No real run has shown it.
