@@ -86,13 +86,14 @@ public final class OperatorsBench {
       phase("calm", () -> sleep(PHASE_S));
       phase("busy", this::operate);
     }
+    Objects.requireNonNull(keepers.get(client.status().leader())).cutPower();
+    phase("a new leader's first moments, as busy", this::operate);
   }
 
   /** Gives the leader its own cores, and every other scheduler the rest. */
   private void pinAround(String leader) throws IOException, InterruptedException {
     for (ProcessHandle child : ProcessHandle.current().children().toList()) {
-      boolean leads =
-          Files.readString(Path.of("/proc/" + child.pid() + "/cmdline")).contains("--id=" + leader);
+      boolean leads = child.info().commandLine().orElse("").contains("--id=" + leader);
       String cores = System.getenv(leads ? "LEADER_CORES" : "OTHER_CORES");
       new ProcessBuilder("taskset", "-apc", cores, Long.toString(child.pid()))
           .redirectOutput(Redirect.DISCARD)
