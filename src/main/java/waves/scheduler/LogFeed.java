@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import waves.control.LoopClock;
 import waves.control.ledger.LedgerReplica;
 import waves.control.proto.Snapshot;
 import waves.control.replica.SchedulerCore;
@@ -19,7 +20,7 @@ import waves.scheduler.logging.EventLog;
 import waves.scheduler.raft.LogListener;
 
 /** Brings the log's entries, snapshots and changes of leadership to the core, on the loop. */
-final class LogFeed implements LogListener {
+final class LogFeed implements LogListener, LoopClock {
   /** A replay waits for the loop after this much, so that parsed entries do not pile up. */
   private static final int MOST_POSTED_BYTES = 2 << 20;
 
@@ -37,6 +38,10 @@ final class LogFeed implements LogListener {
   private long postedBytes;
   private long leadingTerm;
   private double electedAtS;
+
+  /** That of the entry which the loop is applying. */
+  private double committedAtS;
+
   private volatile boolean leading;
   private volatile int siteRows;
   private final AtomicReference<Revocations> revocations = new AtomicReference<>(Revocations.NONE);
@@ -77,6 +82,16 @@ final class LogFeed implements LogListener {
   }
 
   @Override
+  public double presentS(double eventS) {
+    return clock.nowS();
+  }
+
+  @Override
+  public double committedAtS(double eventS) {
+    return committedAtS;
+  }
+
+  @Override
   public Revocations revocations() {
     return requireNonNull(revocations.get());
   }
@@ -101,7 +116,9 @@ final class LogFeed implements LogListener {
   public void apply(long index, long term, byte[] bytes) {
     try {
       Intakes.Ready ready = intakes.decode(bytes);
+      double arrivedAtS = clock.nowS();
       loop.post(() -> {
+        committedAtS = arrivedAtS;
         agents.speakUp();
         if (leading && !LedgerReplica.isToHold(ready.entry())) {
           entries.record(ready.entry(), core.ledger());
