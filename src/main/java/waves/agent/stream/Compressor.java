@@ -73,9 +73,12 @@ final class Compressor {
     return batches.size();
   }
 
-  /** Whether it holds as many buffers as it may. */
+  /**
+   * Whether it holds as many buffers as it may. Raw batches wait here behind those that are being
+   * compressed, and on one core this leaves room for more raw ones than those.
+   */
   boolean isFull() {
-    return batches.size() >= 2 * cores.count() + 4;
+    return batches.size() >= 2 * cores.count() + 5;
   }
 
   /** Whether enough batches wait to keep every core busy. */
