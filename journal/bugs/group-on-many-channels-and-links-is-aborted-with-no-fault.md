@@ -1,18 +1,17 @@
-# A group on nine channels and four links is aborted with no fault, and its source's agent grows past 1 GiB
+# A group on nine channels and four links was aborted with no fault, and its source's agent grew past 1 GiB
 
-**Open. Found by** a model-run test of b41f9d86 on real processes. Nothing has been built. Class names are those of that release.
+**Found by** a model-run test of b41f9d86 on real processes.
 
-**Fault.** A declared group of 16 small guests moves between two hosts over four links, with `stream_gbps: 100`. Nothing fails. Expected: it moves, as it does in 9 to 13 s with `stream_gbps: 10` (2 of 2).
-Got: hundreds of lanes fail with "the allowance is too small for the TLS handshake", and the whole group is aborted, mostly as "the path to b1 has gone quiet" (5 of 5).
-The source's agent reached 1.0 to 2.8 GiB, against 0.2 on one channel. Once a destination's QEMU also hung, which blocked the group.
-All runs were on five cores, and a lack of CPU probably plays a part. Groups of 4 or 6 on nine channels moved, as did 10 on six, and 16 on four.
+**Fault.** A group of 16 small guests moved between two hosts over four links of 0.5 Gbps, with `stream_gbps: 100`. Hundreds of lanes failed with "the allowance is too small for the TLS handshake", and the group was aborted in 5 of 5 runs.
+The source's agent reached 1.0 to 2.8 GiB. On one channel the group moved in 9 to 13 s, with 0.2 GiB.
 
-**Promise.** A copy is given up only if it is stuck, and waits and goes on otherwise. An agent's buffers take up to 200 MiB and a few MiB for each move. The reason in status is false.
+**Cause.** Each new lane dialled nine connections at once, on an allowance [for one](many-channels-never-resume-after-a-short-outage.md), or for none while it had no rate. A dial that failed was repeated five times a second,
+and each took 51 KiB outside the heap, which only a collection frees. The group also needed 576 connections, and a destination accepted 512.
 
-**Cause.** `Router` moves rates between a member's lanes, and each new lane dials nine connections at once, on an allowance that is sized for one or none (`Lane.openStrands`, `Tuning.idleAllowanceBytes`).
-One late handshake has `Receipts.watchAnswers` close the whole lane. After 3 s the copy is cut to a trickle, on which it can never open again, as in `many-channels-never-resume-after-a-short-outage`.
-The memory was not traced. `TlsChannel.Scratch` takes direct buffers for each dial and each pump, which `Collector` does not count.
+**Fix.** A connection is dialled only when its lane has a rate and the allowance holds its handshake. The destination's limit of 512 now counts only connections that have yet to name an admitted stream.
+Links this slow now [give a guest one channel](several-channels-overrun-the-pause-on-a-slow-link.md).
 
-**Right.** The group moves within the stated memory. A lane's allowance, and the time that it has to open, allow for its channels.
+**Result.** With the first two changes alone, on nine channels and six cores, the source's agent reached 0.4 GiB in both of two runs. The group moved in 42 s in one. In the other, beside a build, it needed a second switchover.
+So nine channels remain slower than one for small members of a group. That was not measured on links that are fast enough to be given nine.
 
-**Test.** `checks/known/run stalls/group-on-many-channels-and-links-is-aborted-with-no-fault`, which is expected to fail.
+**Tests.** `FastStreamTest.everyChannelOpensAndResumesUnderTheLeastAllowance` and `ChannelCountTest`.

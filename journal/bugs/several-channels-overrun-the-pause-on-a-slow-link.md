@@ -1,16 +1,14 @@
-# On a slow link, a calm guest with several channels is stopped and resumed again and again
+# On a slow link, a calm guest with several channels was stopped and resumed again and again
 
-**Open. Found by** a model-run test of b41f9d86 on real processes. Nothing has been built. Class names are those of that release.
+**Found by** a model-run test of b41f9d86 on real processes.
 
-**Fault.** Two hosts have fast ports, `stream_gbps` is 80, and their link has only 0.03 Gbps. A guest of 16 MiB that writes 0.4 MB/s is drained, with a limit of 300 ms. Nothing fails.
-Expected: one switchover, after 13 MiB, as with `stream_gbps: 10` (2 of 2). Got: four or more switchovers are given up, each after a whole new copy, and about 100 MiB is sent (3 of 3).
-With `stream_gbps: 25` the drain took six attempts. An evacuation over 0.1 Gbps took two or three. Every pause kept its limit, and a guest that was left to it did arrive.
+**Fault.** Two hosts had fast ports, `stream_gbps` was 80, and their link had 0.03 Gbps. A guest of 16 MiB had four or more switchovers given up, each after a whole new copy (3 of 3). On one channel it moved at the first.
 
-**Promise.** A guest is stopped when its lease covers its final copy (`docs/architecture.md`), and the bytes sent do not balloon (the brief). The known issues name other causes of a second pause, but not this one.
+**Cause.** `Limits.sideChannels` looked at the ports, and not at the links. By reading, QEMU does not count the packets that it has handed to its channels as left to send, so the final copy was longer than the leader expected.
 
-**Cause.** `Limits.sideChannels` looks at the ports, and not at the link. By reading: `Rounds.read` does not see the packets that QEMU has handed to its channels, and each channel's socket stays full of empty syncs.
-So the final copy is longer than the leader expects. A drain gives a later attempt no more time, which is known.
+**Fix.** A guest gets no more channels than four times the links' room at its admission would need. The room counts, and not the budget, since tenants slow a link just as well.
+The factor allows for a room that is halved by doubt, and for memory that compresses. Eight channels then hold about 2 ms of the room that earns them.
 
-**Right.** The guest moves at its first or second switchover. For example, count the links' budget in the number of channels, or give a guest one channel after such an overrun.
+**Cost.** A guest that is admitted while the room is 3 Gbps or less keeps one channel, about 15 Gbps, even if the room then grows. A guest keeps its channels if the room collapses later. It may then overrun once, and its next attempt has one.
 
-**Test.** `checks/known/run stalls/several-channels-overrun-the-pause-on-a-slow-link`, which is expected to fail.
+**Test.** `ChannelCountTest`.

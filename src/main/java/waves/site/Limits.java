@@ -1,5 +1,7 @@
 package waves.site;
 
+import com.google.common.primitives.Doubles;
+
 /**
  * The site-wide limits of {@code site.yaml}.
  *
@@ -33,6 +35,9 @@ public record Limits(
 
   /** More channels with less each would take more CPU, and wait more for each other. */
   private static final double SIDE_CHANNEL_BYTES_PER_S = 10 * Units.GBPS;
+
+  /** A migration may outlast a shortage of room, and its memory may compress. */
+  private static final double ROOM_GROWTH = 4;
 
   /**
    * What one thread carries from the hypervisor's socket to the link's, or back, on slow virtual
@@ -112,10 +117,11 @@ public record Limits(
 
   /**
    * How many channels beside its main one a migration needs to reach {@code stream_gbps}, between
-   * hosts whose slower port has this rate.
+   * hosts whose slower port has this rate, and over links with this much room. The hypervisor does
+   * not count what its channels hold as left to send, so on slow links they overrun the pause.
    */
-  public int sideChannels(double portBytesPerS) {
-    double bytesPerS = Math.min(streamBytesPerS, portBytesPerS);
+  public int sideChannels(double portBytesPerS, double roomBytesPerS) {
+    double bytesPerS = Doubles.min(streamBytesPerS, portBytesPerS, ROOM_GROWTH * roomBytesPerS);
     return bytesPerS <= ONE_CHANNEL_BYTES_PER_S
         ? 0
         : (int) Math.min(Math.ceil(bytesPerS / SIDE_CHANNEL_BYTES_PER_S), MOST_SIDE_CHANNELS);

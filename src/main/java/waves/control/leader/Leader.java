@@ -197,7 +197,8 @@ public final class Leader {
             effects::epochMs,
             nowS);
     steering =
-        new DirectiveRunner(ledger, outbox, registry, flights, switchovers, toGrant, effects);
+        new DirectiveRunner(
+            ledger, outbox, registry, leases.accounts(), flights, switchovers, toGrant, effects);
     resolutions = new Resolutions(ledger, registry, flights, nowS);
     usage = new UsageRecorder(ledger, outbox, leases);
     announcer = new Announcer(ledger, outbox, registry, rackCheck, nowS);

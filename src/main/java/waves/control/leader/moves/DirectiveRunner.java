@@ -8,8 +8,10 @@ import java.util.Set;
 import waves.control.SchedulerEffects;
 import waves.control.guests.AgentRevision;
 import waves.control.leader.agents.AgentRegistry;
+import waves.control.leader.leases.Accounts;
 import waves.control.leader.leases.DeliveryWatch;
 import waves.control.leader.leases.LeaderAttempt;
+import waves.control.leader.leases.PathAccount;
 import waves.control.leader.leases.Session;
 import waves.control.leader.log.SubmittedEntries;
 import waves.control.ledger.Ledger;
@@ -24,6 +26,7 @@ import waves.control.proto.SampleCompression;
 import waves.control.proto.ToAgent;
 import waves.planner.api.Directives;
 import waves.planner.api.Pace;
+import waves.site.HallPair;
 import waves.site.Host;
 
 /** Turns a dispatcher's directives into records, messages and paces. */
@@ -31,6 +34,7 @@ public final class DirectiveRunner {
   private final Ledger ledger;
   private final SubmittedEntries outbox;
   private final AgentRegistry registry;
+  private final Accounts accounts;
   private final LeaderAttempts flights;
   private final Switchovers switchovers;
   private final Set<Session> toGrant;
@@ -42,6 +46,7 @@ public final class DirectiveRunner {
       Ledger ledger,
       SubmittedEntries outbox,
       AgentRegistry registry,
+      Accounts accounts,
       LeaderAttempts flights,
       Switchovers switchovers,
       Set<Session> toGrant,
@@ -49,6 +54,7 @@ public final class DirectiveRunner {
     this.ledger = ledger;
     this.outbox = outbox;
     this.registry = registry;
+    this.accounts = accounts;
     this.flights = flights;
     this.switchovers = switchovers;
     this.toGrant = toGrant;
@@ -196,7 +202,11 @@ public final class DirectiveRunner {
     Host to =
         Objects.requireNonNullElse(ledger.fleet().findHost(admission.destination()), vm.host());
     double portBytesPerS = Math.min(vm.host().migrationBytesPerS(), to.migrationBytesPerS());
-    return ledger.fleet().site().limits().sideChannels(portBytesPerS);
+    double roomBytesPerS =
+        accounts.between(HallPair.of(vm.host(), to)).stream()
+            .mapToDouble(PathAccount::usableBytesPerS)
+            .sum();
+    return ledger.fleet().site().limits().sideChannels(portBytesPerS, roomBytesPerS);
   }
 
   private void sample(Directives.Sampling sampling) {
