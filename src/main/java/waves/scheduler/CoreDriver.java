@@ -24,6 +24,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.ControlPlane;
 import waves.control.ControlPlane.Standing;
+import waves.control.LoopClock;
 import waves.control.SchedulerEffects;
 import waves.control.Veto;
 import waves.control.leader.LeaderView;
@@ -514,6 +515,11 @@ final class CoreDriver implements Backend, AutoCloseable {
     @Override
     public void wakeAt(double atS) {
       loop.wakeAt(atS);
+    }
+
+    @Override
+    public LoopClock loopClock() {
+      return feed;
     }
 
     @Override

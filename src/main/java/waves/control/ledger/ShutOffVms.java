@@ -183,7 +183,7 @@ public record ShutOffVms(Ledger ledger) {
             ledger.fleet().hostDrains().open().stream()
                 .filter(Request::getLeaveShutOff)
                 .map(Request::getId),
-            ledger.agents().stream()
+            ledger.agentsWithShutOffVms().stream()
                 .flatMap(agent -> agent.getLeftList().stream())
                 .map(LeftVm::getDrain))
         .collect(toSet());
