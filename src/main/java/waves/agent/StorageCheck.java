@@ -21,7 +21,7 @@ final class StorageCheck {
     void run() throws IOException;
   }
 
-  private record Result(long atNs, @Nullable IOException failure) {}
+  private record Result(long beganNs, long atNs, @Nullable IOException failure) {}
 
   private final Probe probe;
   private final Executor aside;
@@ -36,20 +36,28 @@ final class StorageCheck {
   }
 
   boolean hasJustPassed() {
-    return last instanceof Result result
-        && result.failure == null
-        && ticker.read() - result.atNs < GOOD_FOR.toNanos();
+    return last instanceof Result result && isGoodFor(result, 0);
   }
 
-  /** Begins a check, unless one is under way or has just passed. */
+  private boolean isGoodFor(Result result, long moreNs) {
+    return result.failure == null && ticker.read() + moreNs - result.atNs < GOOD_FOR.toNanos();
+  }
+
+  /**
+   * Begins a check, unless one is under way or the last is good for some time yet. It begins early
+   * enough to leave no gap, since all the members of a group must have passed at the same moment.
+   */
   void renew() {
-    if (!hasJustPassed() && isRunning.compareAndSet(false, true)) {
+    boolean isDue =
+        !(last instanceof Result result && isGoodFor(result, 2 * (result.atNs - result.beganNs)));
+    if (isDue && isRunning.compareAndSet(false, true)) {
+      long beganNs = ticker.read();
       aside.execute(() -> {
         try {
           probe.run();
-          last = new Result(ticker.read(), null);
+          last = new Result(beganNs, ticker.read(), null);
         } catch (IOException e) {
-          last = new Result(ticker.read(), e);
+          last = new Result(beganNs, ticker.read(), e);
         } finally {
           isRunning.set(false);
         }

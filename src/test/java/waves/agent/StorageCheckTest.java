@@ -9,12 +9,14 @@ import org.junit.jupiter.api.Test;
 
 class StorageCheckTest {
   private long nowNs;
+  private long probeNs;
   private int probes;
   private boolean isStalled;
   private final StorageCheck check =
       new StorageCheck(
           () -> {
             probes++;
+            nowNs += probeNs;
             if (isStalled) {
               throw new IOException("the Ceph image does not answer");
             }
@@ -37,6 +39,15 @@ class StorageCheckTest {
 
     nowNs += StorageCheck.GOOD_FOR.toNanos();
     assertThat(check.hasJustPassed()).isFalse();
+  }
+
+  @Test
+  void aSlowCheckIsRepeatedInTimeToLeaveNoGap() {
+    probeNs = StorageCheck.GOOD_FOR.toNanos() / 4;
+    check.renew();
+    nowNs += StorageCheck.GOOD_FOR.toNanos() - probeNs - 1;
+    check.renew();
+    assertThat(probes).isEqualTo(2);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package waves.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import waves.audit.Summary;
 import waves.audit.evidence.Event;
 import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
+import waves.control.proto.Reply;
 import waves.control.proto.ToAgent;
 import waves.report.Report.Tone;
 import waves.scheduler.api.Status;
@@ -119,6 +121,28 @@ class StopGateNightTest {
   }
 
   @Test
+  void aCommandInThePauseWaitsForTheCommitWhenEverySyncIsSlow() {
+    var drill = new Drill(Drill.hall(30)).evacuate().pass(5);
+    drill.simulation.log.syncS = 0.14;
+    drill.pass(4);
+    List<Reply.Result> results = new ArrayList<>();
+    int before = drill.events(Event.Stopped.class).size();
+    drill.simulation.halls.watchSteps((step, _) -> {
+      if (step == Fault.Step.STOPPED) {
+        drill.simulation.operator.ask(
+            Command.newBuilder().setSetPaused(false),
+            reply -> results.add(requireNonNull(reply).getResult()));
+      }
+    });
+    drill.until(() -> drill.ledger().fleet().vmsLeft() == 0).pass(2);
+
+    assertThat(drill.finish().longestPauseMs()).isLessThan(220);
+    assertThat(results)
+        .hasSize(drill.events(Event.Stopped.class).size() - before)
+        .containsOnly(Reply.Result.ACCEPTED);
+  }
+
+  @Test
   void aLogThatIsAlwaysRatherSlowIsNotWaitedFor() {
     var drill = new Drill(Drill.hall(30));
     drill.simulation.log.commitS = 0.08;
@@ -208,6 +232,35 @@ class StopGateNightTest {
     assertThat(drill.pass(60).ledger().fleet().residents("a0")).isEmpty();
     List<Double> orders = List.copyOf(allowedS.values());
     assertThat(orders.getLast()).isGreaterThan(orders.getFirst() + 0.02);
+  }
+
+  @Test
+  void aPairWhoseHypervisorsAreSlowToStopItMovesAtItsFirstAttempt() {
+    List<Drill> made = new ArrayList<>();
+    Parts slow =
+        Spoilt.agents(host ->
+            (method, _, passOn) -> {
+              if (!method.equals("stop")) {
+                return passOn.get();
+              }
+              made.getFirst()
+                  .simulation
+                  .halls
+                  .host(host)
+                  .node
+                  .after(
+                      0.08,
+                      () -> {
+                        var _ = passOn.get();
+                      });
+              return null;
+            });
+    var drill = new Drill(Drill.hall(2, Drill::inGroup), slow);
+    made.add(drill);
+    drill.at(
+        Fault.Step.STOPPED,
+        attempt -> drill.fault(Fault.Action.PAUSE, attempt.getDestination(), 0.11));
+    assertThat(drill.evacuate().finish().aborts()).isZero();
   }
 
   private static Vm largeGuest(String name, String host) {

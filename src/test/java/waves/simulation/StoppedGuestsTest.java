@@ -85,6 +85,37 @@ class StoppedGuestsTest {
   }
 
   @Test
+  void aBusyLeaderDoesNotPassForADistantOneThatHasNoTimeForTheLastCall() {
+    drill =
+        new Drill(
+            Drill.hall(2, vm -> vm.name().equals("vm0") ? vm.withMemory(16L << 30) : vm),
+            Spoilt.agents(host ->
+                (method, args, passOn) -> {
+                  if (!method.equals("send") || drill.runs("vm1").size() < 2) {
+                    return passOn.get();
+                  }
+                  drill
+                      .simulation
+                      .halls
+                      .host(host)
+                      .node
+                      .after(
+                          0.02,
+                          () -> {
+                            var _ = passOn.get();
+                          });
+                  return null;
+                }));
+    drill.evacuate().until(() -> drill.runs("vm1").size() == 2);
+    drill.at(
+        Fault.Step.RECEIVED,
+        _ -> drill.fault(Fault.Action.KILL, Fault.Kind.ALL_SCHEDULERS, FAULT_S));
+    drill.until(() -> drill.runs("vm0").size() == 2);
+    assertThat(drill.events(Event.Running.class).getLast().atS())
+        .isLessThan(drill.events(Event.Stopped.class).getLast().atS() + LIMIT_S);
+  }
+
+  @Test
   @KnownBug(value = "guest-stopped-while-destination-or-majority-is-down", failsWith = PAUSE)
   void aGuestRunsThoughItsDestinationIsCutOffDuringTheCommit() {
     List<String> destination = new ArrayList<>();

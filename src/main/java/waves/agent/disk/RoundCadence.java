@@ -2,6 +2,7 @@ package waves.agent.disk;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 
 /**
@@ -34,8 +35,14 @@ final class RoundCadence {
 
   private static final double SHORTER_SHARE = 0.75;
 
-  /** How long a stream that is prepared waits for the order, before it catches up again. */
+  /**
+   * A stream that is prepared waits for the order for this long before it catches up again, or for
+   * longer than its last round took. So it is prepared for most of the time, and is sure to meet a
+   * mate that is prepared too.
+   */
   static final Duration HOLD = Duration.ofSeconds(1);
+
+  private static final double HOLD_IN_ROUNDS = 1.25;
 
   /** The steps with which a stream prepares for a stop. */
   private enum Step {
@@ -52,8 +59,9 @@ final class RoundCadence {
   private volatile boolean isStopNear;
   private volatile Step step = Step.CATCHING_UP;
   private boolean hasMadeRound;
+  private Duration holdFor = HOLD;
 
-  /** How long the last round of this catching up has taken, if there has been one. */
+  /** How long the last round since the notice has taken, if there has been one. */
   private double lastRoundS = Double.POSITIVE_INFINITY;
 
   RoundCadence(boolean moves, Ticker ticker) {
@@ -84,7 +92,8 @@ final class RoundCadence {
   boolean begins(long dirtyBytes) {
     boolean isDue = dirtyBytes > 0 && (!mayStall || isDue(dirtyBytes));
     if (!isStopNear) {
-      startOver();
+      step = Step.CATCHING_UP;
+      lastRoundS = Double.POSITIVE_INFINITY;
     } else if (step == Step.CATCHING_UP && !isDue) {
       step = Step.CAUGHT_UP;
     } else if (step == Step.CAUGHT_UP && isDue) {
@@ -123,19 +132,16 @@ final class RoundCadence {
   void review(boolean isFlushed) {
     if (step == Step.CAUGHT_UP && isFlushed) {
       hold();
-    } else if (step == Step.HOLDING && isOver(held, HOLD)) {
-      startOver();
+    } else if (step == Step.HOLDING && isOver(held, holdFor)) {
+      step = Step.CATCHING_UP;
     }
   }
 
   private void hold() {
+    double catchUpS = Double.isFinite(lastRoundS) ? lastRoundS : 0;
+    holdFor = Comparators.max(HOLD, Duration.ofMillis((long) (1000 * HOLD_IN_ROUNDS * catchUpS)));
     held.reset().start();
     step = Step.HOLDING;
-  }
-
-  private void startOver() {
-    step = Step.CATCHING_UP;
-    lastRoundS = Double.POSITIVE_INFINITY;
   }
 
   /** Whether the round that has just ended may well be the last before the stop. */

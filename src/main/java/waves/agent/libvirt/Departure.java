@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -61,7 +62,8 @@ abstract sealed class Departure implements ReadableByteChannel, SideChannels.Sen
 
   abstract PreCopyProgress progress() throws IOException;
 
-  abstract void stopAndFinish() throws IOException;
+  /** Returns when it gave the command to stop. The guest stands still well before the answer. */
+  abstract Instant stopAndFinish() throws IOException;
 
   /** Whether libvirt's job has the guest stopped, and would resume it if the copy broke. */
   abstract boolean hasStopped();

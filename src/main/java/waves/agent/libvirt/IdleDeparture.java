@@ -2,6 +2,7 @@ package waves.agent.libvirt;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import waves.agent.hypervisor.PreCopyProgress;
 import waves.agent.qemu.BlockJobs;
 import waves.agent.qemu.DiskLatches;
@@ -61,7 +62,7 @@ final class IdleDeparture extends Departure {
   }
 
   @Override
-  void stopAndFinish() throws IOException {
+  Instant stopAndFinish() throws IOException {
     stopping = true;
     copy.stop(() -> {
       requireSameDevices();
@@ -72,6 +73,7 @@ final class IdleDeparture extends Departure {
       }
       latches.deactivateDisks();
     });
+    return Instant.now();
   }
 
   @Override

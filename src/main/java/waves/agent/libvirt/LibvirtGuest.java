@@ -745,11 +745,10 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
     try {
       requireNone(button.obstacle(departure().domain));
       requireNone(openImages.obstacleAtStop());
-      departure().stopAndFinish();
+      turnedAt = departure().stopAndFinish();
     } catch (IOException e) {
       throw under != null && under.hasStopped() ? e : new StopRefusedException(e);
     }
-    turnedAt = Instant.now();
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,7 @@ final class LiveDeparture extends Departure {
 
   private final CompletableFuture<Packet> performed = new CompletableFuture<>();
   private volatile boolean stopped;
+  private volatile Instant suspendedAt = Instant.MIN;
   private volatile boolean panicked;
 
   /** Somebody else has stopped the guest. */
@@ -168,7 +170,7 @@ final class LiveDeparture extends Departure {
   }
 
   @Override
-  void stopAndFinish() throws IOException {
+  Instant stopAndFinish() throws IOException {
     digestAtStop = liveDigest();
     if (unguardedDigest != null && !unguardedDigest.equals(digestAtStop)) {
       throw new IOException(domain.name() + " was changed as its copy began");
@@ -178,6 +180,7 @@ final class LiveDeparture extends Departure {
     // The job keeps others out only until the final copy is over.
     var _ = DiskLatches.close(libvirt.sparingMonitor(domain), latchImage, true);
     copy.stop(this::suspend);
+    return suspendedAt;
   }
 
   /**
@@ -203,6 +206,7 @@ final class LiveDeparture extends Departure {
   private void suspend() throws IOException {
     notes.change(domain.name(), attempt, note -> note.at(DomainNote.Stage.STOPPED));
     stopped = true;
+    suspendedAt = Instant.now();
     libvirt.suspend(domain);
     State state = libvirt.state(domain);
     if (state == State.PAUSED && performed.isDone()) { // The job had just failed.

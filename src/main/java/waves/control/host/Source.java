@@ -62,6 +62,7 @@ final class Source extends Side {
   private double timedPauseS = NEVER;
   private double resumedAtS = NEVER;
   private double giveUpAtS = NEVER;
+  private double mayStandForS;
   private double watchAtS = Double.NEGATIVE_INFINITY;
 
   private boolean offered;
@@ -164,6 +165,7 @@ final class Source extends Side {
       step = Step.STOPPED;
       stoppedAtS = nowS;
       giveUpAtS = nowS + order.getStopForS();
+      mayStandForS = order.getMayStandForS();
       handsOn = order.getHandsOn();
       asksFirst = order.getAsksFirst();
       effects.stop(attempt);
@@ -464,6 +466,8 @@ final class Source extends Side {
       resumedAtS = atS;
     } else {
       super.turned(atS);
+      // The guest ran on through the checks before its stop, so those took none of its downtime.
+      giveUpAtS = mayStandForS > 0 ? Math.max(giveUpAtS, atS + mayStandForS) : giveUpAtS;
     }
     if (turnedAtS < NEVER) {
       meter.ranUntil(turnedAtS);

@@ -79,6 +79,23 @@ class RoundCadenceTest {
   }
 
   @Test
+  void withSlowRoundsItIsPreparedForLongerThanItIsNot() {
+    cadence.guestMayStall();
+    cadence.expectStop(true);
+    makeRound(SOME, 2000);
+    for (int i = 0; i < 3; i++) {
+      makeRound(SOME, 2000);
+      cadence.review(true);
+      pass(2100);
+      cadence.review(true);
+      assertThat(cadence.isPrepared()).isTrue();
+      pass(1000);
+      cadence.review(true);
+      assertThat(cadence.isPrepared()).isFalse();
+    }
+  }
+
+  @Test
   void aGuestThatItCannotCatchUpWithIsNotHeldBack() {
     cadence.guestMayStall();
     cadence.expectStop(true);

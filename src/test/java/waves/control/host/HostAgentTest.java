@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import waves.KnownBug;
 import waves.control.proto.Assignments;
 import waves.control.proto.Attempt;
 import waves.control.proto.Grant;
@@ -186,7 +185,7 @@ class HostAgentTest {
 
   private void stopped() {
     copying();
-    order(Order.newBuilder().setStopForS(0.25), 1, 1);
+    order(Order.newBuilder().setStopForS(0.25).setMayStandForS(0.25), 1, 1);
     assertThat(did.take()).containsExactly("stop");
   }
 
@@ -212,12 +211,19 @@ class HostAgentTest {
   }
 
   @Test
-  @KnownBug(value = "quiet-pair-needs-a-second-attempt", failsWith = "a pause within its time")
   void theChecksBeforeAStopDoNotCountAgainstItsPause() {
     stopped();
     agent.turned(ID, 1.125);
     agent.confirmed(ID, 1.3125);
     assertThat(step()).as("a pause within its time").isEqualTo(Step.READY);
+  }
+
+  @Test
+  void aGuestThatStoppedLateStandsNoLongerThanItsOrderAllows() {
+    stopped();
+    agent.turned(ID, 1.125);
+    agent.wake(1.375);
+    assertThat(step()).isEqualTo(Step.FAILED);
   }
 
   @Test

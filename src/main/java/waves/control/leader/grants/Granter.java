@@ -166,6 +166,7 @@ public final class Granter {
               .setHandsOn(stopForS > 0 && flight.commitsAlone())
               .setAsksFirst(stopForS > 0 && flight.lastCall.isOrdered())
               .setMayBeReady(flight.lastCall.hasBegun())
+              .setMayStandForS(stopForS > 0 ? flight.switchover.mayStandForS() : 0)
               .setPrepareStop(prepareStop)
               .setStopForS(stopForS);
       for (LaneLease lane : flight.lease.lanes) {

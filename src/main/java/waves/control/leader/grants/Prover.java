@@ -75,7 +75,7 @@ public final class Prover {
 
   /** Submits a proof if anything is waiting for one. */
   public void tick(double nowS) {
-    if (!inFlight && !speed.steady.holdsProofs(nowS)) {
+    if (!inFlight && !outbox.isHolding()) {
       submit(nowS);
     }
   }

@@ -11,7 +11,7 @@ import waves.control.leader.leases.Session;
  * sync waits for it first, and takes twice as long or more.
  *
  * <p>So a guest can keep its downtime limit if it stops in a <i>lull</i>: while no entry is on its
- * way, and with the leader's proofs held back until the switchover has been decided. See
+ * way, and with all other entries held back until the switchover has been decided. See
  * journal/steadily-slow-log.md.
  */
 public final class SteadyLog {
@@ -30,6 +30,13 @@ public final class SteadyLog {
   /** A commit within this share of a downtime limit needs no lull, even behind another. */
   private static final double HARMLESS_SHARE = 0.5;
 
+  /**
+   * A commit can queue for three syncs, which is too long if even the quickest takes this share.
+   */
+  private static final double QUEUED_SHARE = 0.25;
+
+  private static final int LATEST_SAMPLES = 3;
+
   /** Leases rest on proofs, so no lull holds one back once the last has been through this long. */
   private static final double LONGEST_HOLD_S = 0.5;
 
@@ -38,7 +45,6 @@ public final class SteadyLog {
   private final Queue<Commit> lone = EvictingQueue.create(SAMPLES);
   private final Peak queued = new Peak(QUEUED_MEMORY_S);
   private double provedAtS = Session.LONG_AGO;
-  private double lullUntilS = Session.LONG_AGO;
 
   /** {@code alone} if no other entry was on its way when this proof was submitted. */
   public void committed(double spanS, boolean alone, double nowS) {
@@ -69,19 +75,23 @@ public final class SteadyLog {
     return queued.at(nowS) > Math.max(HARMLESS_SHARE * limitS, QUEUEING * loneS(nowS));
   }
 
-  /** Holds proofs back for this long, and says whether the leases can bear that. */
-  public boolean holdProofs(double forS, double nowS) {
-    boolean bearable = nowS + forS <= provedAtS + LONGEST_HOLD_S;
-    lullUntilS = bearable ? nowS + forS : lullUntilS;
-    return bearable;
+  /**
+   * The same for a log that is too slow for any queue, whether or not it is steady. Few proofs are
+   * alone on a log that is busy with switchovers, and then it cannot be shown to be.
+   */
+  public boolean queuesTooLongFor(double limitS, double nowS) {
+    double quickestS =
+        lone.stream()
+            .skip(Math.max(0, lone.size() - LATEST_SAMPLES))
+            .mapToDouble(Commit::spanS)
+            .min()
+            .orElse(0);
+    return quickestS > QUEUED_SHARE * limitS
+        && queued.at(nowS) > Math.max(HARMLESS_SHARE * limitS, QUEUEING * quickestS);
   }
 
-  /** The switchover's outcome is in the log's queue, so a proof can no longer delay it. */
-  public void endLull() {
-    lullUntilS = Session.LONG_AGO;
-  }
-
-  boolean holdsProofs(double nowS) {
-    return nowS < lullUntilS;
+  /** Whether the leases can bear it if no proof is submitted until this time. */
+  public boolean bearsLullUntil(double untilS) {
+    return untilS <= provedAtS + LONGEST_HOLD_S;
   }
 }

@@ -18,11 +18,13 @@ public final class LastCall {
   private long firstSeq = Long.MAX_VALUE;
   private boolean answered;
 
-  /** Whether the flight's pause has room for it, and its destination's agent knows of it. */
-  public static boolean suits(LeaderAttempt flight, double limitS) {
-    Distances far = flight.distances();
-    return flight.reports.destination().getAnswersCalls()
-        && Math.max(far.sourceS(), far.destinationS()) <= MOST_SHARE * limitS;
+  /**
+   * Whether the flight's pause has room for it, and its destination's agent knows of it.
+   *
+   * @param roundTripS between the leader and the further of the flight's hosts
+   */
+  public static boolean suits(LeaderAttempt flight, double roundTripS, double limitS) {
+    return flight.reports.destination().getAnswersCalls() && roundTripS <= MOST_SHARE * limitS;
   }
 
   public void order(boolean withStop) {

@@ -21,6 +21,9 @@ public final class Switchover {
   /** An order to stop is repeated for this share of the time that the switchover has. */
   private static final double ORDER_SHARE = 0.25;
 
+  /** A spell of stalls shows within about this time, and is forgotten as quickly. */
+  private static final double LATENESS_MEMORY_S = 0.5;
+
   private enum State {
     RUNNING,
 
@@ -34,14 +37,17 @@ public final class Switchover {
   }
 
   public final StopNotice notice = new StopNotice();
+  public final Lateness lateness = new Lateness(LATENESS_MEMORY_S);
 
   private State state = State.RUNNING;
   private boolean deciding;
   private double fitAtS = LeaderAttempt.NEVER;
   private double slowLogSinceS = LeaderAttempt.NEVER;
+  private double stalledSinceS = LeaderAttempt.NEVER;
   private double firstOrderedAtS = LeaderAttempt.NEVER;
   private double orderedAtS = LeaderAttempt.NEVER;
   private double giveUpS = LeaderAttempt.NEVER;
+  private double mayStandForS;
   private double finalCopyS = Double.NaN;
   private double stoppedAtS = LeaderAttempt.NEVER;
   private double committingSinceS = LeaderAttempt.NEVER;
@@ -69,19 +75,27 @@ public final class Switchover {
     return logIsSlow ? nowS - slowLogSinceS : 0;
   }
 
+  /** Returns how long ago stalls first kept it from stopping. */
+  public double awaitCalm(double nowS) {
+    stalledSinceS = Math.min(stalledSinceS, nowS);
+    return nowS - stalledSinceS;
+  }
+
   /**
    * Has the next grant order the stop.
    *
    * @param copyS how long its final copy should take
    * @param allowedS after how long it is given up
+   * @param standS for how long its guest may stand still, even if that ends later
    */
-  public void order(double copyS, double allowedS, double nowS) {
+  public void order(double copyS, double allowedS, double standS, double nowS) {
     enter(State.ORDERED);
     slowLogSinceS = LeaderAttempt.NEVER;
     firstOrderedAtS = Math.min(firstOrderedAtS, nowS);
     orderedAtS = nowS;
     finalCopyS = copyS;
     giveUpS = allowedS;
+    mayStandForS = standS;
     unansweredSinceS = nowS;
     obeyableUntilS = nowS + ORDER_SHARE * allowedS + Timing.JUST_HEARD_S;
   }
@@ -95,6 +109,7 @@ public final class Switchover {
     state = State.RUNNING;
     orderedAtS = LeaderAttempt.NEVER;
     giveUpS = LeaderAttempt.NEVER;
+    mayStandForS = 0;
   }
 
   /** Takes a report that its source sent at this time or later. */
@@ -150,6 +165,11 @@ public final class Switchover {
   /** What the order in force allows. */
   public double giveUpS() {
     return giveUpS;
+  }
+
+  /** The same, counted from when the hypervisor stops the guest. 0 if no order is in force. */
+  public double mayStandForS() {
+    return mayStandForS;
   }
 
   /** When it was ordered to stop, or did stop if no order is in force. */

@@ -1,5 +1,6 @@
 package waves.control.leader.log;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,11 +32,15 @@ public final class SubmittedEntries {
     }
   }
 
+  private record Held(Entry.Builder entry, Then then) {}
+
   private final long term;
   private final Log log;
   private final SchedulerEffects effects;
   private final Supplier<List<Long>> unconfirmed;
   private final Map<Long, Then> waiting = new HashMap<>();
+  private final List<Held> held = new ArrayList<>();
+  private boolean holding;
   private long seq;
 
   /**
@@ -49,7 +54,44 @@ public final class SubmittedEntries {
     this.effects = effects;
   }
 
+  /** Appends the entry to the log, or has it wait its turn while entries are held back. */
   public void submit(Entry.Builder entry, Then then) {
+    if (holding) {
+      held.add(new Held(entry.clone(), then));
+    } else {
+      propose(entry, then);
+    }
+  }
+
+  /** Appends the entry ahead of any that are held back, and then releases those. */
+  public void submitFirst(Entry.Builder entry, Then then) {
+    propose(entry, then);
+    release();
+  }
+
+  /**
+   * Keeps the entries that are submitted from now on out of the log, until {@link #release} or
+   * {@link #submitFirst}. They have not been decided yet, so to overtake them is safe: it is as if
+   * their causes had come later.
+   */
+  public void holdBack() {
+    holding = true;
+  }
+
+  public boolean isHolding() {
+    return holding;
+  }
+
+  /** Appends the entries that were held back, in their order. */
+  public void release() {
+    while (!held.isEmpty()) {
+      Held next = held.removeFirst();
+      propose(next.entry(), next.then());
+    }
+    holding = false;
+  }
+
+  private void propose(Entry.Builder entry, Then then) {
     waiting.put(++seq, then);
     entry
         .setVersion(Ledger.FORMAT_VERSION)
@@ -68,7 +110,7 @@ public final class SubmittedEntries {
     return entryTerm == term ? waiting.remove(entry.getSeq()) : null;
   }
 
-  /** Whether every entry that was submitted has been applied. */
+  /** Whether no entry is on its way through the log. One that is held back does not count. */
   public boolean isIdle() {
     return waiting.isEmpty();
   }

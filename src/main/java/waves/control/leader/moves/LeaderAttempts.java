@@ -82,9 +82,7 @@ public final class LeaderAttempts {
       SchedulerEffects effects) {
     gate =
         new StopGate(
-            Collections2.filter(undecided, flight -> !flight.attempt.getShutOff()),
-            speed,
-            outbox::isIdle);
+            Collections2.filter(undecided, flight -> !flight.attempt.getShutOff()), speed, outbox);
     rightOfWay =
         new RightOfWay(
             Collections2.filter(leases.flights(), LeaderAttempt::undecided),
@@ -288,6 +286,7 @@ public final class LeaderAttempts {
     boolean followUp = part.getStep() != flight.reports.sourceStep();
     flight.hearSource(part, nowS);
     boolean dated = report.getTerm() == term && report.hasSentAfterS();
+    gate.stalls.hearSource(flight, dated ? nowS - report.getSentAfterS() : 0, nowS);
     flight.switchover.heard(part.getStep() == Step.COPYING, dated ? report.getSentAfterS() : nowS);
     flight.pause.hearSource(report, part, report.getTerm() == term);
     if (report.getIncarnation() == flight.attempt.getSourceIncarnation()) {

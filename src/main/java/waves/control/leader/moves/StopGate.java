@@ -5,11 +5,11 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.grants.LogSpeed;
 import waves.control.leader.grants.Peak;
 import waves.control.leader.leases.LeaderAttempt;
+import waves.control.leader.log.SubmittedEntries;
 import waves.planner.model.PauseBudget;
 
 /**
@@ -82,21 +82,24 @@ public final class StopGate {
   /** Since when a slow log has kept guests from stopping, and the latest one's downtime limit. */
   private record Deferral(double sinceS, double limitS) {}
 
+  final StallWatch stalls = new StallWatch();
+
   private final Collection<LeaderAttempt> undecided;
   private final LogSpeed log;
-  private final BooleanSupplier logIsIdle;
+  private final SubmittedEntries outbox;
   private final Peak slowestLanding = new Peak(LANDING_MEMORY_S);
   private final Map<LeaderAttempt, Turn> turns = new LinkedHashMap<>();
   private final List<Hold> holds = new ArrayList<>();
   private int window = 1;
+  private double lullUntilS;
   private @Nullable Deferral deferral;
 
   /** The mean of the last few. Unlike the slowest, it does not fade in a quiet spell. */
   private double usualLandingS;
 
   /** {@code undecided} is a live view. */
-  StopGate(Collection<LeaderAttempt> undecided, LogSpeed log, BooleanSupplier logIsIdle) {
-    this.logIsIdle = logIsIdle;
+  StopGate(Collection<LeaderAttempt> undecided, LogSpeed log, SubmittedEntries outbox) {
+    this.outbox = outbox;
     this.undecided = undecided;
     this.log = log;
   }
@@ -111,7 +114,7 @@ public final class StopGate {
       return false;
     } else if (!holds.isEmpty() || turns.size() >= window) {
       return false;
-    } else if (log.needsLull(limitS, nowS) && !takeLull(limitS, nowS)) {
+    } else if (needsLull(limitS, nowS) && !takeLull(limitS, nowS)) {
       return false;
     }
     deferral = null;
@@ -120,19 +123,23 @@ public final class StopGate {
     return true;
   }
 
-  /** Holds proofs back until the log is idle, and then for as long as the switchover may take. */
+  private boolean needsLull(double limitS, double nowS) {
+    return log.needsLull(limitS, nowS) || log.steady.queuesTooLongFor(limitS, nowS);
+  }
+
+  /** Holds entries back until the log is idle, and then for as long as the switchover may take. */
   private boolean takeLull(double limitS, double nowS) {
     if (!turns.isEmpty()) {
       return false;
     }
-    boolean idle = logIsIdle.getAsBoolean();
+    boolean idle = outbox.isIdle();
     double forS = idle ? Math.min(lastChanceS(limitS, nowS), STUCK_S / 2) : LULL_ASKED_S;
-    return log.steady.holdProofs(forS, nowS) && idle;
-  }
-
-  /** The outcome of a switchover has been submitted to the log. */
-  void decided() {
-    log.steady.endLull();
+    if (!log.steady.bearsLullUntil(nowS + forS)) {
+      return false;
+    }
+    lullUntilS = nowS + forS;
+    outbox.holdBack();
+    return idle;
   }
 
   private static boolean isOver(LeaderAttempt flight, Turn turn, double nowS) {
@@ -250,6 +257,9 @@ public final class StopGate {
   }
 
   public void review(double nowS) {
+    if (nowS >= lullUntilS) {
+      outbox.release();
+    }
     if (deferral != null && undecided.isEmpty() && !isLogSlow(deferral.limitS, nowS)) {
       deferral = null;
     }

@@ -1,5 +1,6 @@
 package waves.control.leader.moves;
 
+import com.google.common.primitives.Doubles;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -58,6 +59,9 @@ public final class Switchovers {
 
   private static final double FRESH_S = 0.75 * Timing.JUST_HEARD_S;
 
+  /** A stop with no checks takes about this long, which every allowance counts on already. */
+  private static final double COMMAND_S = 0.001;
+
   /** Looks at a unit, and returns when it should be looked at again. */
   private interface Review {
     double of(List<LeaderAttempt> unit, boolean whole, double nowS);
@@ -74,6 +78,7 @@ public final class Switchovers {
   private final Set<Session> toGrant;
   private final LongSupplier epochMs;
   private final double rollCallEndsAtS;
+  private final HallDistances distances = new HallDistances();
   private @Nullable Encoding encoding;
   private long encodedRevision;
 
@@ -217,9 +222,12 @@ public final class Switchovers {
     List<LeaderAttempt> running = running(unit);
     List<LeaderAttempt> timed =
         running.stream().anyMatch(LeaderAttempt::isSwitching) ? running : shutOff(unit);
+    double giveUpS = giveUpS(timed, nowS);
+    double stoodUntilS = LeaderAttempt.NEVER;
     for (LeaderAttempt flight : timed) {
-      beganAtS =
-          Math.min(beganAtS, unit.size() == 1 ? pausedSinceS(flight) : flight.switchover.sinceS());
+      double sinceS = unit.size() == 1 ? pausedSinceS(flight) : flight.switchover.sinceS();
+      beganAtS = Math.min(beganAtS, sinceS);
+      stoodUntilS = Math.min(stoodUntilS, mayStandUntilS(flight, sinceS, giveUpS));
       arrived &=
           flight.reports.sourceStep() == Step.READY || flight.reports.source().getConfirmed();
       orderedS = Math.min(orderedS, flight.switchover.giveUpS());
@@ -244,8 +252,8 @@ public final class Switchovers {
       // Only the last call is left, and an abort now would also wait for a commit and a resume.
       orderedS = Math.max(orderedS, StopGate.withSlackS(limitS(unit), 0, true));
     }
-    double dueAtS = beganAtS + (asOrdered ? orderedS : Math.min(orderedS, giveUpS(timed, nowS)));
-    dueAtS = Math.max(dueAtS, answerDueAtS);
+    double dueAtS = beganAtS + (asOrdered ? orderedS : Math.min(orderedS, giveUpS));
+    dueAtS = Doubles.max(dueAtS, stoodUntilS, answerDueAtS);
     if (!allHeard) {
       dueAtS = Math.max(dueAtS, rollCallEndsAtS);
     }
@@ -268,6 +276,12 @@ public final class Switchovers {
     return stoppedAtS < LeaderAttempt.NEVER
         ? Math.max(sinceS, stoppedAtS - flight.distances().sourceS())
         : sinceS;
+  }
+
+  /** A hypervisor's checks before the stop are no downtime. A leap of its clock passes for them. */
+  private static double mayStandUntilS(LeaderAttempt flight, double sinceS, double giveUpS) {
+    double checksS = Math.min(flight.reports.source().getStopLagS(), giveUpS);
+    return sinceS + checksS + Math.min(flight.switchover.mayStandForS(), giveUpS - COMMAND_S);
   }
 
   private static List<LeaderAttempt> running(List<LeaderAttempt> unit) {
@@ -302,7 +316,7 @@ public final class Switchovers {
     }
     // Nobody waits for a VM that does not run, so it takes no turn at the gate.
     double allowedS = giveUpS(toBar, nowS);
-    order(toBar, allowedS, nowS);
+    order(toBar, allowedS, 0, nowS);
     return nowS + allowedS;
   }
 
@@ -332,6 +346,10 @@ public final class Switchovers {
       defer(unit, false, nowS);
       return nowS + WINDOW_POLL_S;
     }
+    if (gate.stalls.holdsBack(unit, limitS, nowS)) {
+      defer(unit, false, nowS);
+      return nowS + TURN_POLL_S;
+    }
     if (awaitsSources(unit, nowS) || rightOfWay.clearAhead(unit, limitS, nowS)) {
       return nowS + TURN_POLL_S;
     }
@@ -347,7 +365,9 @@ public final class Switchovers {
             RightOfWay.isLarge(unit)
                 ? limitS
                 : StopGate.withSlackS(limitS, copyS + travelS, needsLonger(unit)));
-    order(unit, allowedS, nowS);
+    // The extra time of a retry, or of disks, is itself for slow work before the stop.
+    double standS = Math.min(allowedS, StopGate.withSlackS(limitS, copyS + travelS, false));
+    order(unit, allowedS, standS - COMMAND_S, nowS);
     rightOfWay.stopping(unit, nowS);
     return nowS + allowedS;
   }
@@ -360,7 +380,7 @@ public final class Switchovers {
     for (LeaderAttempt flight : unit) {
       StopNotice notice = flight.switchover.notice;
       boolean stood = notice.stands(nowS);
-      waits |= notice.holdsBack(flight.reports.progress().getUnprepared(), anyHasWork, nowS);
+      waits |= notice.holdsBack(flight.reports.progress(), anyHasWork, nowS);
       if (!stood && notice.stands(nowS)) {
         toGrant.add(flight.sender);
       }
@@ -368,12 +388,14 @@ public final class Switchovers {
     return waits;
   }
 
-  private void order(List<LeaderAttempt> unit, double allowedS, double nowS) {
+  private void order(List<LeaderAttempt> unit, double allowedS, double standS, double nowS) {
     double limitS = limitS(unit);
     for (LeaderAttempt flight : unit) {
-      flight.switchover.order(finalCopyS(flight), allowedS, nowS);
+      flight.switchover.order(finalCopyS(flight), allowedS, standS, nowS);
+      double roundTripS = distances.furthestS(flight, nowS);
       // A large group has no time to spare.
-      flight.lastCall.order(!RightOfWay.isLarge(unit) && LastCall.suits(flight, limitS));
+      flight.lastCall.order(
+          !RightOfWay.isLarge(unit) && LastCall.suits(flight, roundTripS, limitS));
       toGrant.add(flight.sender);
     }
   }
@@ -483,7 +505,6 @@ public final class Switchovers {
       commit.setFinalCopyS(finalCopyS);
     }
     decide(unit, Entry.newBuilder().setCommit(commit));
-    gate.decided();
   }
 
   void abort(List<LeaderAttempt> flights, String reason) {
@@ -505,7 +526,12 @@ public final class Switchovers {
 
   private void decide(List<LeaderAttempt> flights, Entry.Builder record) {
     flights.forEach(flight -> flight.switchover.submitted());
-    outbox.submit(record, (_, _) -> flights.forEach(flight -> flight.switchover.applied()));
+    SubmittedEntries.Then then = (_, _) -> flights.forEach(flight -> flight.switchover.applied());
+    if (flights.stream().anyMatch(LeaderAttempt::isSwitching)) {
+      outbox.submitFirst(record, then);
+    } else {
+      outbox.submit(record, then);
+    }
   }
 
   /**

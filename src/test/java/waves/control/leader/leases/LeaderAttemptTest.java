@@ -90,7 +90,7 @@ public class LeaderAttemptTest {
   @CsvSource({"2.4, 2.4", "2.7, 2.7", "1868, 2.5"})
   void aLeapOfItsSourcesClockIsNoPartOfAPause(double reportedS, double pauseS) {
     LeaderAttempt flight = flight();
-    flight.switchover.order(0.02, 0.25, 10);
+    flight.switchover.order(0.02, 0.25, 0, 10);
     var report = AttemptReport.newBuilder().setStep(Step.READY).setStoppedForS(reportedS);
     flight.hearSource(report.build(), 12.5);
     assertThat(flight.stoppedForS(12.5)).isEqualTo(pauseS);

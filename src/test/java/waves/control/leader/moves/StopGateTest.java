@@ -3,16 +3,22 @@ package waves.control.leader.moves;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.reflect.Reflection;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import waves.control.SchedulerEffects;
 import waves.control.leader.grants.LogSpeed;
 import waves.control.leader.leases.LeaderAttempt;
 import waves.control.leader.leases.LeaderAttemptTest;
+import waves.control.leader.log.SubmittedEntries;
 
 class StopGateTest {
   private final LogSpeed log = new LogSpeed();
-  private final StopGate gate = new StopGate(List.of(), log, () -> true);
+  private final SchedulerEffects unused =
+      Reflection.newProxy(SchedulerEffects.class, (_, _, _) -> 0L);
+  private final StopGate gate =
+      new StopGate(List.of(), log, new SubmittedEntries(1, _ -> {}, unused, List::of));
 
   private void landed(double spanS, double nowS) {
     gate.landed(LeaderAttemptTest.flight(), nowS - spanS, nowS, nowS);
@@ -24,7 +30,7 @@ class StopGateTest {
     for (LeaderAttempt next = LeaderAttemptTest.flight();
         gate.admit(List.of(next), 0.3, 0.02, nowS);
         next = LeaderAttemptTest.flight()) {
-      next.switchover.order(0.02, 0.25, nowS);
+      next.switchover.order(0.02, 0.25, 0, nowS);
       stopped.add(next);
     }
     return stopped;
