@@ -1,5 +1,9 @@
 package waves.simulation;
 
+import java.util.HashSet;
+import waves.planner.api.ClusterView;
+import waves.planner.work.Obstacle;
+import waves.planner.work.SeedWait;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -107,6 +111,30 @@ class ColdMovesTest {
     assertThat(kinds(drill))
         .contains(EventRecord.Kind.SHUT_OFF)
         .doesNotContain(EventRecord.Kind.GONE);
+  }
+
+  @Test
+  void aMemberThatIsShutOffDuringItsCopyWaitsForItsSeedBeforeItsNextAttempt() {
+    Set<Object> beingChecked = new HashSet<>();
+    var wait = new SeedWait(new Obstacle("its seed is being checked", null), false, 1, 0, 0);
+    Tap seeds =
+        (method, args, passOn) ->
+            method.equals("seedWait") && beingChecked.contains(args.getFirst())
+                ? wait
+                : passOn.get();
+    var drill =
+        new Drill(
+            Drill.hall(2, vm -> Drill.inGroup(vm).withMemory(32L << 30)),
+            cluster -> Policies.waves(Order.GRAPH).dispatcher(Tap.on(ClusterView.class, cluster, seeds)));
+    drill.evacuate().until(() -> drill.events(Event.Receiving.class).size() == 2);
+
+    beingChecked.add("vm0");
+    host(drill, "a0").turnAsOwner("vm0", Power.SHUT_OFF);
+    assertThat(drill.pass(4).events(Event.Receiving.class)).hasSize(2);
+
+    beingChecked.clear();
+    assertThat(drill.finish().moved()).isEqualTo(2);
+    assertThat(drill.events(Event.Receiving.class)).hasSize(3);
   }
 
   @Test

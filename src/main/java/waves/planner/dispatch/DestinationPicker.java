@@ -153,7 +153,7 @@ final class DestinationPicker {
         if (group.isActive() && migration.askAdmission(nowS)) {
           String vm = migration.vm().name();
           Host to =
-              cluster.mayStart(vm)
+              cluster.mayStart(vm) && !awaitsItsSeed(migration, cluster, nowS)
                   ? destination(migration, book.of(vm), cluster, host -> avoided.test(vm, host))
                   : null;
           if (to != null) {
@@ -165,6 +165,14 @@ final class DestinationPicker {
       }
     }
     return admissions;
+  }
+
+  /**
+   * A member whose attempt has failed stays in its group, and so passes no {@link AdmissionCheck}
+   * again. But what ended the attempt, such as a shutdown, may have set its seed back.
+   */
+  private static boolean awaitsItsSeed(Migration migration, ClusterView cluster, double nowS) {
+    return migration.failures() > 0 && cluster.seedWait(migration.vm().name(), nowS) != null;
   }
 
   private static @Nullable Host destination(
