@@ -119,7 +119,8 @@ final class DomainImages {
 
   /**
    * Adds the backing images and ISOs that only the domain's snapshots need. The log then knows of
-   * them while this host is off, and the store that holds them is not called unused.
+   * them while this host is off, and the store that holds them is not called unused. It leaves out
+   * the overlays that reverts have deleted.
    */
   static HostStorage.Opened withBasesOfSnapshots(
       HostStorage.Opened opened, String vm, Libvirt libvirt) throws IOException {
@@ -132,13 +133,38 @@ final class DomainImages {
     opened.disks().stream().filter(Disk::hasPath).forEach(disk -> known.add(keyOf(disk.name())));
     opened.files().forEach(file -> known.add(keyOf(file)));
     List<String> files = new ArrayList<>(opened.files());
-    for (Disk image :
-        namedIn(DomainSnapshots.read(libvirt, domain).records(), libvirt).ofSnapshots()) {
+    DomainSnapshots snapshots = DomainSnapshots.read(libvirt, domain);
+    for (Disk image : namedIn(snapshots.records(), libvirt).ofSnapshots()) {
       if (image.hasPath() && image.name().startsWith("/") && known.add(keyOf(image.name()))) {
         files.add(image.name());
       }
     }
+    files.removeAll(discardedOverlays(snapshots));
     return new HostStorage.Opened(opened.disks(), files);
+  }
+
+  /**
+   * A revert deletes the overlay that the guest was writing, though the record of the snapshot that
+   * made it still names it. No move changes that name, and no revert needs the file.
+   */
+  private static Set<String> discardedOverlays(DomainSnapshots snapshots) throws IOException {
+    Set<String> overlays = new HashSet<>();
+    Set<String> needed = new HashSet<>();
+    for (Element record : snapshots.parsed()) {
+      DomainSnapshots.disksOf(record).stream()
+          .flatMap(disk -> DomainDisks.imagesOf(disk).stream().limit(1))
+          .filter(image -> image.hasPath() && SharedFiles.isFile(image.name()))
+          .forEach(image -> overlays.add(image.name()));
+      DomainSnapshots.definitionsOf(record).stream()
+          .flatMap(definition -> DomainDisks.of(definition).stream())
+          .forEach(image -> needed.add(image.name()));
+    }
+    overlays.removeIf(name -> needed.contains(name) || !isMissing(RealPath.parse(name)));
+    return overlays;
+  }
+
+  private static boolean isMissing(Path file) {
+    return StorageProbe.answers(file) && Files.notExists(file);
   }
 
   /** The leader counts a guest's files, so two names of one must not both be listed. */

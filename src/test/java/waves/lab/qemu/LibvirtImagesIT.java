@@ -98,6 +98,28 @@ class LibvirtImagesIT {
   }
 
   @Test
+  void anOverlayThatARevertHasDeletedIsNotInUse() throws IOException {
+    Path overlay = overlay("qcow2", base, "raw");
+    define(fileDisk("qcow2", overlay));
+    virsh("snapshot-create-as", vm, "first", "--disk-only");
+    virsh("snapshot-create-as", vm, "second", "--disk-only");
+    Path discarded = overlay.resolveSibling(overlay.getFileName() + ".second");
+    var storage = agent.capability(HostStorage.class).orElseThrow();
+    assertThat(storage.opened(vm).files()).contains(discarded.toString());
+
+    // These are a revert's steps, which libvirt takes itself only from 9.9 on.
+    virsh("detach-disk", vm, "vda", "--config");
+    virsh("attach-disk", vm, overlay, "vda", "--subdriver=qcow2", "--config");
+    Files.delete(discarded);
+    Path needed = overlay.resolveSibling(overlay.getFileName() + ".first");
+    Files.delete(needed);
+
+    assertThat(storage.opened(vm).files())
+        .contains(needed.toString())
+        .doesNotContain(discarded.toString());
+  }
+
+  @Test
   void aSavedGuestHasTheDisksThatItWasSavedWith() throws IOException {
     define("");
     virsh("start", vm);
