@@ -1,13 +1,10 @@
 package waves.simulation;
 
-import java.util.HashSet;
-import waves.planner.api.ClusterView;
-import waves.planner.work.Obstacle;
-import waves.planner.work.SeedWait;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -23,7 +20,10 @@ import waves.control.proto.Evacuate;
 import waves.control.proto.EventRecord;
 import waves.control.proto.Guest;
 import waves.control.proto.Leave;
+import waves.planner.api.ClusterView;
 import waves.planner.assessment.Assessment;
+import waves.planner.work.Obstacle;
+import waves.planner.work.SeedWait;
 import waves.scheduler.api.VmStatus;
 import waves.site.Host;
 import waves.site.Power;
@@ -125,7 +125,8 @@ class ColdMovesTest {
     var drill =
         new Drill(
             Drill.hall(2, vm -> Drill.inGroup(vm).withMemory(32L << 30)),
-            cluster -> Policies.waves(Order.GRAPH).dispatcher(Tap.on(ClusterView.class, cluster, seeds)));
+            cluster ->
+                Policies.waves(Order.GRAPH).dispatcher(Tap.on(ClusterView.class, cluster, seeds)));
     drill.evacuate().until(() -> drill.events(Event.Receiving.class).size() == 2);
 
     beingChecked.add("vm0");

@@ -46,14 +46,20 @@ class StayingDefinitionsTest {
           .withVms(List.of(BYSTANDER))
           .withStores(List.of(new Store("nfs", "a", List.of("r3"), 0, "")));
   private final Drill drill =
-      Drill.restorable(World.asGuessed(site), (_, listing) -> unmark(listing));
+      Drill.restorable(World.asGuessed(site), (_, listing) -> changeMarks(listing));
 
   /** Without them, the agents cannot tell whether a definition has run. */
   private boolean hasMarks = true;
 
-  private void unmark(Listing.Builder listing) {
-    if (!hasMarks) {
-      listing.getShutOffGuestsBuilderList().forEach(Guest.Builder::clearUseMark);
+  private long writesByHand;
+
+  private void changeMarks(Listing.Builder listing) {
+    for (Guest.Builder guest : listing.getShutOffGuestsBuilderList()) {
+      if (hasMarks) {
+        guest.getUseMarkBuilder().setDisks(writesByHand);
+      } else {
+        guest.clearUseMark();
+      }
     }
   }
 
@@ -153,7 +159,52 @@ class StayingDefinitionsTest {
     turn("a0", Power.SHUT_OFF);
     drill.fault(Fault.Action.PAUSE, "b0", 13).pass(60);
 
-    assertThat(safeRacks().contains("r0")).isEqualTo(hypervisor("a0").shutOff().isEmpty());
+    assertThat(safeRacks()).doesNotContain("r0");
+    turn("b0", Power.ON);
+    assertThat(safeRacks()).doesNotContain("r0");
+  }
+
+  @Test
+  void aVmDoesNotMoveFromItsOldDefinitionOnceANewOneHasRunUnseen() {
+    hypervisor("a0").boot(VM, LOCAL);
+    survey();
+    drill.fault(Fault.Action.KILL, Fault.Kind.ALL_SCHEDULERS, 20).pass(1);
+    turn("a0", Power.SHUT_OFF);
+    hypervisor("a1").boot(VM, LOCAL);
+    turn("a1", Power.SHUT_OFF);
+    drill.pass(30);
+
+    assertThat(evacuate()).containsExactly("r2", "r3");
+  }
+
+  @Test
+  void aLeftoverThatWasWrittenWhileNoLeaderWasUpWaitsForWordOfItsVm() {
+    hypervisor("b0").boot(VM, LOCAL);
+    define("a0", LOCAL);
+    survey();
+    assertThat(evacuate()).contains("r0");
+
+    drill.fault(Fault.Action.KILL, Fault.Kind.ALL_SCHEDULERS, 10).pass(1);
+    turn("b0", Power.SHUT_OFF);
+    writesByHand = 1;
+    drill.fault(Fault.Action.PAUSE, "b0", 20);
+    for (int i = 0; i < 30; i++) {
+      drill.pass(i == 0 ? 6 : 1);
+      assertThat(safeRacks()).doesNotContain("r0");
+    }
+  }
+
+  @Test
+  void aLoggedMarkDoesNotVouchForALeftVmWhoseAgentComesBackWithoutOne() {
+    define("a0", LOCAL);
+    survey();
+    leave();
+    assertThat(evacuate()).contains("r0");
+
+    hasMarks = false;
+    through(Gap.AGENT_IS_DOWN, true);
+
+    assertThat(safeRacks()).doesNotContain("r0");
   }
 
   @Test

@@ -44,22 +44,24 @@ public record DefinitionCensus(Ledger ledger) {
                 toLog(names.stream().filter(vm -> isOutdated(host, described.get(vm), vm, logged))))
             .addAllStaying(Iterables.limit(staying(host, listing, leftovers), MOST_LOGGED))
             .addAllRanAsStrays(toLog(ranAsStrays(host, listing, logged, described)));
-    Reconcile.ShutOff next = lists.putAllUseMarks(marks(host, lists, described)).build();
-    if (agent.getUnwatched() || !next.equals(asLogged(agent))) {
+    for (String vm : Iterables.concat(lists.getVmsList(), lists.getLeftoversList())) {
+      if (described.get(vm) instanceof Guest guest && guest.hasUseMark()) {
+        lists.putUseMarks(vm, guest.getUseMark());
+      }
+    }
+    Reconcile.ShutOff next = lists.build();
+    if (agent.getUnwatched()
+        || !lists.putAllUseMarks(marksAfter(agent, next)).build().equals(asLogged(agent))) {
       record.setShutOff(next);
     }
   }
 
   /** A logged mark stands while the agent gives none, so that a later one can still show a run. */
-  private Map<String, UseMark> marks(
-      String host, Reconcile.ShutOffOrBuilder lists, Map<String, Guest> described) {
-    Map<String, UseMark> logged = ledger.agent(host).getUseMarksMap();
-    Map<String, UseMark> marks = new TreeMap<>();
-    for (String vm : Iterables.concat(lists.getVmsList(), lists.getLeftoversList())) {
-      if (described.get(vm) instanceof Guest guest && guest.hasUseMark()) {
-        marks.put(vm, guest.getUseMark());
-      } else if (logged.get(vm) instanceof UseMark mark) {
-        marks.put(vm, mark);
+  private static Map<String, UseMark> marksAfter(AgentState agent, Reconcile.ShutOff listed) {
+    Map<String, UseMark> marks = new TreeMap<>(listed.getUseMarksMap());
+    for (String vm : Iterables.concat(listed.getVmsList(), listed.getLeftoversList())) {
+      if (agent.getUseMarksMap().get(vm) instanceof UseMark logged) {
+        marks.putIfAbsent(vm, logged);
       }
     }
     return marks;
@@ -157,7 +159,7 @@ public record DefinitionCensus(Ledger ledger) {
         listing.getShutOffList().stream()
             .filter(vm ->
                 logged.ranAsStrays().contains(vm)
-                    || definitions.ranUnseenBesideItsRow(host, described.get(vm)));
+                    || definitions.ranUnseenBesideItsRow(host, described.get(vm), logged));
     return Stream.concat(running, defined)
         .filter(vm -> !residents.contains(vm))
         .distinct()
@@ -218,7 +220,7 @@ public record DefinitionCensus(Ledger ledger) {
             .clearRanAsStrays()
             .addAllRanAsStrays(listed.getRanAsStraysList())
             .clearUseMarks()
-            .putAllUseMarks(new TreeMap<>(listed.getUseMarksMap()))
+            .putAllUseMarks(marksAfter(agent, listed))
             .clearUnwatched()
             .clearLeft()
             .addAllLeft(left)

@@ -87,7 +87,10 @@ public record ShutOffDefinitions(Ledger ledger) {
         .toList();
   }
 
-  /** The names of the listed definitions that are proved to be leftovers. */
+  /**
+   * The names of the listed definitions that are proved to be leftovers. One that is only named, by
+   * an agent that describes the others, may have changed since it was logged.
+   */
   public Set<String> leftovers(String host, Listing listing) {
     if (listing.getShutOffCount() == 0 || !ledger.hasInventory()) {
       return Set.of();
@@ -95,6 +98,8 @@ public record ShutOffDefinitions(Ledger ledger) {
     LoggedDefinitions logged = LoggedDefinitions.of(ledger.agent(host));
     Map<String, Guest> described = described(listing.getShutOffGuestsList());
     return listing.getShutOffList().stream()
+        .filter(
+            vm -> described.containsKey(vm) || !listing.getTakesShutOff() || isSentAway(host, vm))
         .filter(vm -> isLeftover(host, vm, described.get(vm), logged))
         .collect(toSet());
   }
@@ -127,7 +132,7 @@ public record ShutOffDefinitions(Ledger ledger) {
     // Data of its own is older only if the VM has run, or left, while this definition lay idle.
     return Namesakes.isSame(vm, guest)
         && !guest.getSaved()
-        && !ranUnseenBesideItsRow(host, guest)
+        && !ranUnseenBesideItsRow(host, guest, logged)
         && (isSeenToRun(vm)
             || (logged.explains(name)
                 && UseSinceLogged.of(ledger.agent(host), guest) == UseSinceLogged.IDLE)
@@ -135,14 +140,21 @@ public record ShutOffDefinitions(Ledger ledger) {
   }
 
   /**
-   * Whether the definition has data of its own, and has been started since it was last listed,
-   * though the ledger has its VM on another host.
+   * Whether the definition has data of its own, and may have been started after its VM last was,
+   * though the ledger has that VM on another host.
    */
-  boolean ranUnseenBesideItsRow(String host, @Nullable Guest guest) {
+  boolean ranUnseenBesideItsRow(String host, @Nullable Guest guest, LoggedDefinitions logged) {
     return guest != null
-        && UseSinceLogged.of(ledger.agent(host), guest) == UseSinceLogged.STARTED
+        && guest.getUseMark().getLastStart() != 0
         && ledger.fleet().find(guest.getVm()) instanceof VmState vm
         && !vm.host().name().equals(host)
+        && switch (UseSinceLogged.of(ledger.agent(host), guest)) {
+          case STARTED -> true;
+          // It is new to the log, so nothing says when its start was.
+          case UNTOLD ->
+              !logged.explains(vm.name()) && isProved(vm) && isOnItsHost(vm) && !isSeenToRun(vm);
+          case IDLE, PERHAPS_USED -> false;
+        }
         && !Namesakes.isOther(vm, guest)
         && hasDataOfItsOwn(guest, vm)
         && ledger.attempts().ofVm(vm.name()).stream()
@@ -224,7 +236,7 @@ public record ShutOffDefinitions(Ledger ledger) {
         && known.present()
         && !known.host().name().equals(host)
         && (ledger.agent(host).getRanAsStraysList().contains(vm)
-            || ranUnseenBesideItsRow(host, guest))) {
+            || ranUnseenBesideItsRow(host, guest, LoggedDefinitions.of(ledger.agent(host))))) {
       return "%s has run both here and on %s, so either may have its newest data; undefine the wrong one"
           .formatted(vm, known.host().name());
     } else if (doubt(host, vm, definers) instanceof String doubt) {

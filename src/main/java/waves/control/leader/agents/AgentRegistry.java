@@ -649,6 +649,10 @@ public final class AgentRegistry {
         entry,
         (_, _) -> {
           session.reconciling = false;
+          // A definition that has run there puts the one on its VM's own host in doubt.
+          for (String vm : entry.getReconcile().getShutOff().getRanAsStraysList()) {
+            definers.of(vm).stream().map(this::session).forEach(this::check);
+          }
           toCheck.add(session);
         });
   }

@@ -4,21 +4,21 @@ import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import waves.control.leader.leases.Session;
 import waves.control.ledger.Ledger;
+import waves.control.ledger.UseSinceLogged;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.Guest;
 import waves.control.proto.Listing;
-import waves.control.proto.UseMark;
 
 /**
- * Keeps a definition that is new to the log, and has run, from passing for a leftover of a VM that
- * only used to run elsewhere. While no leader was up, that VM may have been shut off and the
- * definition run in its place. So it is only named until the VM's host lists the VM as running.
+ * Keeps a definition that may have gained data since it was logged from passing for a leftover of a
+ * VM that only used to run elsewhere. While no leader was up, that VM may have been shut off, and
+ * the definition used in its place. So it is only named until the VM's host lists the VM as
+ * running.
  */
 record NewRivals(
     Ledger ledger,
@@ -33,11 +33,9 @@ record NewRivals(
     if (listing.getShutOffGuestsCount() == 0 || !ledger.hasInventory()) {
       return listing;
     }
-    Map<String, UseMark> logged = ledger.agent(host).getUseMarksMap();
     List<Guest> kept = new ArrayList<>();
     for (Guest guest : listing.getShutOffGuestsList()) {
-      if (guest.getUseMark().getLastStart() != 0
-          && !logged.containsKey(guest.getVm())
+      if (isNewOrChanged(host, guest)
           && ledger.fleet().find(guest.getVm()) instanceof VmState vm
           && !vm.host().name().equals(host)
           && onlyUsedToRun(vm)) {
@@ -49,6 +47,14 @@ record NewRivals(
     return kept.size() == listing.getShutOffGuestsCount()
         ? listing
         : listing.toBuilder().clearShutOffGuests().addAllShutOffGuests(kept).build();
+  }
+
+  private boolean isNewOrChanged(String host, Guest guest) {
+    return switch (UseSinceLogged.of(ledger.agent(host), guest)) {
+      case UNTOLD -> guest.getUseMark().getLastStart() != 0;
+      case PERHAPS_USED -> true;
+      case IDLE, STARTED -> false;
+    };
   }
 
   /**
