@@ -78,7 +78,9 @@ public final class RecoveryBench {
     crowds.awaitLanding(System.nanoTime());
     watchLandings("no fault", System.nanoTime());
     for (int round = 0; round < ROUNDS; round++) {
-      killLeader();
+      if (SCHEDULERS >= 3) {
+        killLeader();
+      }
       cutPower();
     }
   }
