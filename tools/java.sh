@@ -104,9 +104,10 @@ run_waves() {
       # For half a minute after a restart, the optimising compiler and the slow code that feeds it
       # would take the cores that commits need. See journal/handshakes.md.
       options+=(-XX:TieredStopAtLevel=1)
-      # So would marking a heap that starts small, and handshakes, plans and the other compiler at
-      # the usual priority. The policy warns a user who may not raise any priority; none is raised.
-      options+=(-Xms512m -XX:-PrintWarnings -XX:ThreadPriorityPolicy=1 -XX:CompilerThreadPriority=12
+      # So would marking a heap that starts small, and handshakes and plans at the usual priority.
+      # The other compiler keeps its priority, or a new leader would interpret its code for as long
+      # as it was busy. The policy warns a user who may not raise any priority; none is raised.
+      options+=(-Xms512m -XX:-PrintWarnings -XX:ThreadPriorityPolicy=1
         -XX:JavaPriority1_To_OSPriority=10 -XX:JavaPriority9_To_OSPriority=0 -XX:JavaPriority10_To_OSPriority=0)
     else
       # The optimising compiler would spend a third of the start on code that only the start runs.

@@ -58,6 +58,7 @@ public final class Jvms {
           "-XX:GCTimeRatio=4",
           "-Djdk.pollerMode=1",
           "-XX:MetaspaceSize=128m",
+          "-XX:CompilerThreadPriority=-1",
           "-XX:TieredStopAtLevel=1");
 
   /** Only the optimising compiler uses the processor's AES instructions. */
