@@ -24,6 +24,9 @@ public final class HandshakeQueue {
   /** Between idle peers while the server is starting. */
   private static final Duration TRICKLE = Duration.ofMillis(100);
 
+  /** A server with more has the cores to take its peers in while it starts. */
+  private static final int FEW_THREADS = 2;
+
   private static final long THREAD_KEPT_S = 10;
 
   /** The peer would give up before a handshake that began any later was through. */
@@ -55,8 +58,8 @@ public final class HandshakeQueue {
   /**
    * Makes an empty queue.
    *
-   * @param starting whether the server has yet to do what other peers wait for. Idle ones only
-   *     trickle in meanwhile, and leave the cores to that work.
+   * @param starting whether the server has yet to do what other peers wait for. On a small server
+   *     idle ones only trickle in meanwhile, and leave the cores to that work.
    * @param standsBy whether the server has no use for idle peers yet. A crowd of them then comes in
    *     at an even pace, and not in one burst that would hold up other work on both sides.
    */
@@ -74,7 +77,7 @@ public final class HandshakeQueue {
                 .priority(Thread.MIN_PRIORITY)
                 .factory());
     threads.allowCoreThreadTimeOut(true);
-    this.starting = starting;
+    this.starting = () -> cores <= FEW_THREADS && starting.getAsBoolean();
     this.standsBy = standsBy;
   }
 
