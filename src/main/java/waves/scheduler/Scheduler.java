@@ -46,15 +46,21 @@ public final class Scheduler implements AutoCloseable {
 
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private final Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
+  private final CoreDriver driver;
 
   /** Starts every part, or none. */
   public Scheduler(Config config) throws IOException {
     try {
-      start(config);
+      driver = start(config);
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
     }
+  }
+
+  /** Has it rehearse leading once it follows with many agents. */
+  public void warmUpBy(StandbyWarmUp.Rehearsal rehearsal) {
+    parts.push(new StandbyWarmUp(rehearsal, driver::leads, driver.agents()::heard));
   }
 
   /** Waits until this scheduler can no longer work, and returns why. */
@@ -73,7 +79,7 @@ public final class Scheduler implements AutoCloseable {
     }
   }
 
-  private void start(Config config) throws IOException {
+  private CoreDriver start(Config config) throws IOException {
     var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     ReplicaConfig replica = config.replica();
     var acceptor = new Acceptor(config.agents(), MAX_AGENTS);
@@ -110,5 +116,6 @@ public final class Scheduler implements AutoCloseable {
     if (config.counters().isEmpty()) {
       EventLog.warn("no_counters", "advice", "tenants' traffic is unknown: see --counters");
     }
+    return driver;
   }
 }

@@ -163,6 +163,7 @@ public sealed class SchedulerCommand implements Callable<Integer> permits LabSch
   @Override
   public Integer call() throws IOException {
     Scheduler scheduler = new Scheduler(config());
+    scheduler.warmUpBy(new SimulatedLead());
     QueuedOutput errors = QueuedOutput.ofStandardError();
     Runtime.getRuntime()
         .addShutdownHook(
