@@ -1,5 +1,7 @@
 package waves.control;
 
+import java.util.List;
+
 /**
  * Tells the time that the core's own thread takes from the time that the log takes. An event comes
  * with the time at which that thread turned to it, which shows neither how long the event had
@@ -12,6 +14,11 @@ public interface LoopClock {
   /** The time now, in the midst of the event that came with this time. */
   default double presentS(double eventS) {
     return eventS;
+  }
+
+  /** What other threads have read from the same clock between these times, in order. */
+  default List<Double> readingsBetween(double fromS, double untilS) {
+    return List.of();
   }
 
   /** When the log committed the entry that came with this time, and is being applied. */

@@ -81,6 +81,7 @@ final class CoreDriver implements Backend, AutoCloseable {
 
   private final String id;
   private final ProcessClock clock;
+  private final ClockWitness witness;
   private final Consumer<Throwable> failed;
   private final Counter faults;
   private final ControlPlane controlPlane;
@@ -124,6 +125,7 @@ final class CoreDriver implements Backend, AutoCloseable {
       throws IOException {
     this.id = config.replica().id();
     this.clock = config.clock();
+    witness = new ClockWitness(clock::nowS);
     this.failed = failed;
     controlPlane = config.controlPlane();
     Timer turns =
@@ -150,7 +152,16 @@ final class CoreDriver implements Backend, AutoCloseable {
     statusCache.findSchedulersBy(places::places);
     feed =
         new LogFeed(
-            loop, core, clock, intakes, new EntryLog(meters), agents, opening, definitions, failed);
+            loop,
+            core,
+            clock,
+            witness,
+            intakes,
+            new EntryLog(meters),
+            agents,
+            opening,
+            definitions,
+            failed);
     int halfOfTheCores = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
     handshakes =
         new HandshakeQueue(
@@ -163,6 +174,7 @@ final class CoreDriver implements Backend, AutoCloseable {
       loop.close();
       throw e;
     }
+    witness.start();
     feed.logIsInHand();
     DryRun dryRun = statusCache.dryRun();
     warmReads = new WarmReads(this::leads, this::glance, () -> drySnapshot(dryRun));
@@ -400,6 +412,7 @@ final class CoreDriver implements Backend, AutoCloseable {
 
   @Override
   public void close() {
+    witness.close();
     warmReads.close();
     renewals.close();
     log.close();

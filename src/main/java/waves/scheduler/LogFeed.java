@@ -27,6 +27,7 @@ final class LogFeed implements LogListener, LoopClock {
   private final DecisionLoop loop;
   private final SchedulerCore core;
   private final ProcessClock clock;
+  private final ClockWitness witness;
   private final Intakes intakes;
   private final EntryLog entries;
   private final AgentLines agents;
@@ -50,6 +51,7 @@ final class LogFeed implements LogListener, LoopClock {
       DecisionLoop loop,
       SchedulerCore core,
       ProcessClock clock,
+      ClockWitness witness,
       Intakes intakes,
       EntryLog entries,
       AgentLines agents,
@@ -59,6 +61,7 @@ final class LogFeed implements LogListener, LoopClock {
     this.loop = loop;
     this.core = core;
     this.clock = clock;
+    this.witness = witness;
     this.intakes = intakes;
     this.entries = entries;
     this.agents = agents;
@@ -84,6 +87,11 @@ final class LogFeed implements LogListener, LoopClock {
   @Override
   public double presentS(double eventS) {
     return clock.nowS();
+  }
+
+  @Override
+  public List<Double> readingsBetween(double fromS, double untilS) {
+    return witness.readingsBetween(fromS, untilS);
   }
 
   @Override

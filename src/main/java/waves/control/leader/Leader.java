@@ -142,6 +142,7 @@ public final class Leader {
   private long workRevision = -1;
   private long rulesRevision = -1;
   private boolean resigned;
+  private double clockWatchedAtS;
   private double tickAtS;
   private double nextRoundAtS;
   private double nextSteerAtS;
@@ -206,6 +207,7 @@ public final class Leader {
     steers = new Chore(effects::epochMs, speed);
     reads = new Chore(effects::epochMs, speed);
     trace = Optional.ofNullable(effects.leaseTrace()).map(events -> new LeaseTrace(leases, events));
+    clockWatchedAtS = nowS;
     tickAtS = nowS;
     nextRoundAtS = nowS;
     nextSteerAtS = nowS;
@@ -225,7 +227,7 @@ public final class Leader {
   }
 
   public void applied(long term, Entry entry, Ledger.Applied applied, double nowS) {
-    leases.watchClock(nowS);
+    watchClock(nowS);
     boolean named = NamedVms.areAllOf(entry.getCommand());
     if (named && revision != ledger.revision() && ledger.hasInventory()) {
       followNamed(NamedVms.of(entry.getCommand(), ledger.fleet()), nowS);
@@ -282,6 +284,15 @@ public final class Leader {
         new Dispatcher.Redirection(
             vms, ledger.revision() - revision, ledger.workRevision() - workRevision);
     planner.tell(dispatcher -> dispatcher.redirected(change, nowS));
+  }
+
+  /** A long turn counts towards the end of the leases if the clock was seen to run through it. */
+  private void watchClock(double nowS) {
+    if (nowS - clockWatchedAtS > Timing.TICK_S) {
+      effects.loopClock().readingsBetween(clockWatchedAtS, nowS).forEach(leases::watchClock);
+    }
+    clockWatchedAtS = nowS;
+    leases.watchClock(nowS);
   }
 
   /** {@code local} if the entry says nothing of the guests of hosts that it does not name. */
@@ -360,7 +371,7 @@ public final class Leader {
   }
 
   public void received(String host, ToScheduler message, double nowS) {
-    leases.watchClock(nowS);
+    watchClock(nowS);
     switch (message.getBodyCase()) {
       case JOIN -> {
         if (!losses.holdsJoinOf(host, nowS)) {
@@ -628,7 +639,7 @@ public final class Leader {
   /** One round of decisions. Stopped guests come first, and depend on nothing that follows. */
   public void wake(double nowS) {
     wakeAtS = LeaderAttempt.NEVER;
-    leases.watchClock(nowS);
+    watchClock(nowS);
     double dueAtS = switchovers.decide(flights.undecided(), nowS);
     listingWait.review(nowS);
     gate.review(nowS);
