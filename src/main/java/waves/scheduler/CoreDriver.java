@@ -17,6 +17,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -39,6 +40,7 @@ import waves.control.proto.Reply;
 import waves.control.proto.ToAgent;
 import waves.control.proto.ToScheduler;
 import waves.control.replica.SchedulerCore;
+import waves.control.replica.SiteSize;
 import waves.net.AgentAuthority;
 import waves.net.HandshakeQueue;
 import waves.net.ProcessClock;
@@ -112,6 +114,7 @@ final class CoreDriver implements Backend, AutoCloseable {
   private final StatusCache statusCache;
   private final WarmReads warmReads;
   private final AtomicBoolean polled = new AtomicBoolean();
+  private final AtomicInteger plansUnderWay = new AtomicInteger();
   private final ExecutorService planning =
       Executors.newFixedThreadPool(
           3,
@@ -384,8 +387,13 @@ final class CoreDriver implements Backend, AutoCloseable {
   }
 
   @Override
-  public int siteRows() {
-    return feed.siteRows();
+  public SiteSize siteSize() {
+    return feed.siteSize();
+  }
+
+  @Override
+  public boolean isPlanning() {
+    return plansUnderWay.get() > 0;
   }
 
   @Override
@@ -547,6 +555,7 @@ final class CoreDriver implements Backend, AutoCloseable {
 
     @Override
     public <T> void background(Supplier<T> work, Consumer<T> then) {
+      plansUnderWay.incrementAndGet();
       CompletableFuture.supplyAsync(
               () -> {
                 yieldToStoppedGuests();
@@ -555,6 +564,7 @@ final class CoreDriver implements Backend, AutoCloseable {
               planning)
           .whenCompleteAsync(
               (result, error) -> {
+                plansUnderWay.decrementAndGet();
                 if (error == null) {
                   loop.post(() -> then.accept(result));
                 } else {

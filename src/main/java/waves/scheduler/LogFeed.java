@@ -13,6 +13,7 @@ import waves.control.LoopClock;
 import waves.control.ledger.LedgerReplica;
 import waves.control.proto.Snapshot;
 import waves.control.replica.SchedulerCore;
+import waves.control.replica.SiteSize;
 import waves.net.ClusterFile;
 import waves.net.ProcessClock;
 import waves.net.Revocations;
@@ -44,7 +45,7 @@ final class LogFeed implements LogListener, LoopClock {
   private double committedAtS;
 
   private volatile boolean leading;
-  private volatile int siteRows;
+  private volatile SiteSize siteSize = SiteSize.NONE;
   private final AtomicReference<Revocations> revocations = new AtomicReference<>(Revocations.NONE);
 
   LogFeed(
@@ -237,14 +238,14 @@ final class LogFeed implements LogListener, LoopClock {
     failed.accept(cause);
   }
 
-  /** How many VMs and hosts the ledger has, for any thread. */
-  int siteRows() {
-    return siteRows;
+  /** For any thread. */
+  SiteSize siteSize() {
+    return siteSize;
   }
 
   /** Tells other threads that the ledger has changed. */
   private void publish() {
     events.publish();
-    siteRows = core.siteRows();
+    siteSize = core.siteSize();
   }
 }

@@ -66,9 +66,9 @@ public final class SchedulerCore {
     return stored.lastEvent();
   }
 
-  /** How many VMs and hosts this replica has, or 0 while it follows a log of format 5 or before. */
-  public int siteRows() {
-    return stored.siteRows();
+  /** It is not known while this replica follows a log of format 5 or before. */
+  public SiteSize siteSize() {
+    return stored.siteSize();
   }
 
   /** Up to so many events that follow this index, or null if they are no longer kept. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import waves.control.ledger.Attempts;
+import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
 import waves.control.ledger.LedgerReplica;
 import waves.control.ledger.LedgerReplica.Stored;
@@ -102,10 +103,12 @@ public final class StoredLedger {
     return attempts;
   }
 
-  int siteRows() {
-    return replica == null || !get().hasInventory()
-        ? 0
-        : get().fleet().all().size() + get().fleet().site().hosts().size();
+  SiteSize siteSize() {
+    if (replica == null || !get().hasInventory()) {
+      return SiteSize.NONE;
+    }
+    Fleet fleet = get().fleet();
+    return new SiteSize(fleet.all().size() + fleet.site().hosts().size(), fleet.vmsLeft());
   }
 
   long era() {

@@ -29,6 +29,7 @@ final class ApiConnector extends ServerConnector {
 
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration IDLE_TIMEOUT_WHEN_FULL = Duration.ofSeconds(1);
+  private static final Duration BEFORE_REFUSAL = Duration.ofSeconds(1);
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
 
   private final ConnectionShares<SelectableChannel> shares =
@@ -89,7 +90,7 @@ final class ApiConnector extends ServerConnector {
     Optional<Duration> wait =
         shares.admit(channel, address) ? handshakes.book(address, LONGEST_WAIT) : Optional.empty();
     if (wait.isEmpty()) {
-      drop(channel);
+      refuse(channel);
     } else if (wait.get().isZero()) {
       serve(channel);
     } else {
@@ -109,6 +110,15 @@ final class ApiConnector extends ServerConnector {
       configure(channel.socket());
       getSelectorManager().accept(channel);
     } catch (IOException closed) {
+      drop(channel);
+    }
+  }
+
+  /** A client that dials again at once would turn quick refusals into a greater flood. */
+  private void refuse(SocketChannel channel) {
+    if (shares.setAside(channel)) {
+      getScheduler().schedule(() -> drop(channel), BEFORE_REFUSAL);
+    } else {
       drop(channel);
     }
   }

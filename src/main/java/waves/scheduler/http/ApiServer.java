@@ -73,9 +73,9 @@ public final class ApiServer implements AutoCloseable {
     this.backend = backend;
     this.meters = meters;
     long heapBytes = Runtime.getRuntime().maxMemory();
-    var memory = new WorkingMemory(heapBytes, WorkingMemory.PATIENCE);
+    var memory = new WorkingMemory(heapBytes, this::planningBytes, WorkingMemory.PATIENCE);
     bodies = new Bodies(heapBytes, memory);
-    answers = new AnswerRoom(heapBytes, memory, backend::siteRows, turns);
+    answers = new AnswerRoom(heapBytes, memory, () -> backend.siteSize().rows(), turns);
     gate = new ApiGate(credentials, backend);
     page = new WebPage(cluster, () -> backend.log().members());
     forwarder = Transport.forwarding(cluster, credentials, FORWARD_PATIENCE);
@@ -91,6 +91,10 @@ public final class ApiServer implements AutoCloseable {
   public void close() {
     javalin.stop();
     forwarder.close();
+  }
+
+  private long planningBytes() {
+    return backend.isPlanning() ? Footprint.LEDGER_OR_PLAN.bytes(backend.siteSize().dueVms()) : 0;
   }
 
   private void configure(JavalinConfig config, Address listen) {

@@ -14,6 +14,7 @@ import waves.control.proto.Command;
 import waves.control.proto.HostKey;
 import waves.control.proto.PastEvacuation;
 import waves.control.proto.Reply;
+import waves.control.replica.SiteSize;
 import waves.net.AgentAuthority;
 import waves.net.Revocations;
 import waves.planner.preview.Preview;
@@ -98,8 +99,11 @@ public interface Backend {
   /** A VM's definitions that agents have reported to this scheduler, which need not lead. */
   List<VmDefinition> definitions(String vm) throws IOException;
 
-  /** How many VMs and hosts this scheduler's ledger has. It does not wait for the loop. */
-  int siteRows();
+  /** By this scheduler's own ledger. It does not wait for the loop. */
+  SiteSize siteSize();
+
+  /** Whether a plan is being made. */
+  boolean isPlanning();
 
   Replica replica();
 

@@ -5,6 +5,7 @@ import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import java.io.IOException;
 import java.io.InputStream;
+import waves.control.replica.SiteSize;
 import waves.scheduler.api.ApiClient;
 import waves.scheduler.logging.EventLog;
 
@@ -27,6 +28,12 @@ final class Bodies {
 
   /** A leader holds a new inventory and the one before it, each with its ledger and its plan. */
   private static final int HEAP_A_COMMAND_BYTE = 6;
+
+  /** A command is in the heap once as it was given, and once as the rows that it changes. */
+  private static final int HELD_WHILE_DECIDED = 2;
+
+  /** The committed ledger and the draft, which share their rows. */
+  private static final int KEPT_BYTES_A_ROW = 1_800;
 
   /** The young generation, and a scheduler with no inventory. */
   private static final int IDLE_HEAP_MIB = 96;
@@ -73,7 +80,26 @@ final class Bodies {
    */
   Share admitCommand(String client, long heapBytes, long workBytes) {
     requireHeap(heapBytes, IDLE_HEAP_MIB, HEAP_A_COMMAND_BYTE);
-    return memory.reserve(client, heapBytes + workBytes);
+    return memory.reserve(client, HELD_WHILE_DECIDED * heapBytes + workBytes);
+  }
+
+  /**
+   * Refuses to check that a hall fits if the second ledger and its plan could never be in the heap
+   * beside the leader's own.
+   */
+  void requireHeapToCheck(SiteSize now, CommandSize.Measured command) {
+    long bytes =
+        Footprint.LEDGER_OR_PLAN.bytes(now.dueVms())
+            + (long) KEPT_BYTES_A_ROW * now.rows()
+            + command.heapBytes()
+            + command.workBytes(now);
+    long needMib = IDLE_HEAP_MIB + (bytes >> 20);
+    if (needMib > heapMib) {
+      throw new HttpRefusal(
+          HttpStatus.CONTENT_TOO_LARGE,
+          "To check now that the hall fits, every scheduler needs a heap of %d MiB, and this one has %d. Raise -Xmx in WAVES_JAVA_OPTS, or skip the check with --anyway (in the API, \"anyway\")."
+              .formatted(needMib, heapMib));
+    }
   }
 
   private void requireHeap(long bytes, int keptMib, int parts) {

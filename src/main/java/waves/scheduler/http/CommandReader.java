@@ -1,6 +1,7 @@
 package waves.scheduler.http;
 
 import com.google.common.base.Ascii;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.util.regex.Pattern;
@@ -46,7 +47,7 @@ final class CommandReader {
   }
 
   /** The command in the name of {@code user}, whoever the body names. */
-  static Checked read(byte[] protobuf, ApiGate.Caller user) {
+  static Checked read(ByteString protobuf, ApiGate.Caller user) {
     Command.Builder command = Command.newBuilder();
     try {
       command.mergeFrom(protobuf);
@@ -73,7 +74,7 @@ final class CommandReader {
   }
 
   /** A command that is only to be previewed, and so needs no id. */
-  static Command readToPreview(byte[] protobuf) {
+  static Command readToPreview(ByteString protobuf) {
     try {
       Command command = Command.parseFrom(protobuf);
       if (!command.hasDrain() && !command.hasRebalance()) {

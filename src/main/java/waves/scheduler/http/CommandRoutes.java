@@ -3,12 +3,16 @@ package waves.scheduler.http;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiFunction;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import waves.control.Veto;
 import waves.control.ledger.inventory.InventoryIntake;
 import waves.control.proto.Command;
@@ -36,6 +40,12 @@ final class CommandRoutes {
   /** An inventory is taken in at least this fast. */
   private static final int VMS_A_MILLISECOND = 10;
 
+  /** A command that has its room, and has yet to be parsed. */
+  private record Taken(
+      String client, ByteString protobuf, CommandSize.Measured size, Share memory) {}
+
+  private record Submitted(String id, CompletableFuture<Reply> answer, Duration patience) {}
+
   private final Quota plans = new Quota(1, "check that a hall fits");
   private final Quota previews = new Quota(2, "dry runs and rebalances");
   private final Backend backend;
@@ -51,10 +61,9 @@ final class CommandRoutes {
   Ack command(Context context) {
     return withCommand(
         context,
-        CommandSize.Measured::work,
-        (protobuf, memory) -> {
-          var checked = CommandReader.read(protobuf, ApiGate.caller(context));
-          Ack ack = log(ApiGate.client(context), checked, memory);
+        UnaryOperator.identity(),
+        taken -> {
+          Ack ack = awaitAnswer(submit(taken, ApiGate.caller(context)));
           context.status(ack.accepted() ? HttpStatus.OK : HttpStatus.CONFLICT);
           return ack;
         });
@@ -63,8 +72,8 @@ final class CommandRoutes {
   Preview preview(Context context) {
     return withCommand(
         context,
-        _ -> Footprint.LEDGER_OR_PLAN,
-        (protobuf, _) -> preview(ApiGate.client(context), CommandReader.readToPreview(protobuf)));
+        size -> size.withWork(Footprint.LEDGER_OR_PLAN),
+        taken -> preview(taken.client, CommandReader.readToPreview(taken.protobuf)));
   }
 
   private Preview preview(String client, Command command) {
@@ -74,9 +83,7 @@ final class CommandRoutes {
   }
 
   private <T> T withCommand(
-      Context context,
-      Function<CommandSize.Measured, Footprint> work,
-      BiFunction<byte[], Share, T> serve) {
+      Context context, UnaryOperator<CommandSize.Measured> needs, Function<Taken, T> serve) {
     boolean json = !Bodies.isProtobuf(context);
     if (json) {
       Bodies.requireJson(context);
@@ -88,10 +95,11 @@ final class CommandRoutes {
     String client = ApiGate.client(context);
     try (Share _ = bodies.admit(context)) {
       byte[] protobuf = json ? toProtobuf(client, Bodies.read(context)) : Bodies.read(context);
-      CommandSize.Measured size = CommandSize.ofProtobuf(protobuf);
-      long workBytes = work.apply(size).bytes(backend.siteRows());
+      CommandSize.Measured size = needs.apply(CommandSize.ofProtobuf(protobuf));
+      long workBytes = size.workBytes(backend.siteSize());
       try (Share memory = bodies.admitCommand(client, size.heapBytes(), workBytes)) {
-        return serve.apply(protobuf, memory);
+        return serve.apply(
+            new Taken(client, UnsafeByteOperations.unsafeWrap(protobuf), size, memory));
       }
     }
   }
@@ -102,7 +110,9 @@ final class CommandRoutes {
     }
   }
 
-  private Ack log(String client, CommandReader.Checked checked, Share memory) {
+  /** A method of its own, so that the decoded inventory is garbage while the log is awaited. */
+  private Submitted submit(Taken taken, ApiGate.Caller caller) {
+    CommandReader.Checked checked = CommandReader.read(taken.protobuf, caller);
     Command command = checked.command();
     InventoryIntake intake = checked.intake();
     Veto veto = Veto.NONE;
@@ -111,7 +121,7 @@ final class CommandRoutes {
       String host = command.getResolveHostOff();
       veto = new SignsOfLife().againstOff(host, leader.snapshot().addresses(host));
     } else if (command.hasEvacuate()) {
-      veto = command.getEvacuate().getAnyway() ? Veto.NONE : misfit(client, command);
+      veto = command.getEvacuate().getAnyway() ? Veto.NONE : misfit(taken, command);
       logged.getEvacuateBuilder().clearAnyway();
       if (!veto.equals(Veto.NONE)) {
         logged.getEvacuateBuilder().clearInventory();
@@ -119,7 +129,8 @@ final class CommandRoutes {
       }
     } else if (command.hasRebalance()) {
       try {
-        logged.setRebalance(Previews.withMoves(command.getRebalance(), preview(client, command)));
+        logged.setRebalance(
+            Previews.withMoves(command.getRebalance(), preview(taken.client, command)));
       } catch (BadInput refused) {
         veto = new Veto(String.valueOf(refused.getMessage()), false);
       }
@@ -127,18 +138,20 @@ final class CommandRoutes {
       veto = revokesMember(command.getRevoke());
     }
     var answer = backend.command(logged.build(), intake, veto);
-    memory.holdFor(answer);
-    Reply reply =
-        HttpWaits.await(
-            answer,
-            HttpWaits.COMMIT.plusMillis(
-                intake == null ? 0 : intake.site().vms().size() / VMS_A_MILLISECOND));
+    taken.memory.holdFor(answer);
+    int vms = intake == null ? 0 : intake.site().vms().size();
+    return new Submitted(
+        command.getId(), answer, HttpWaits.COMMIT.plusMillis(vms / VMS_A_MILLISECOND));
+  }
+
+  private static Ack awaitAnswer(Submitted command) {
+    Reply reply = HttpWaits.await(command.answer, command.patience);
     if (reply.getResult() == Reply.Result.NOT_LEADER) {
       throw new HttpRefusal.NotLeader();
     } else if (reply.getResult() == Reply.Result.BUSY) {
       throw new HttpRefusal(HttpStatus.TOO_MANY_REQUESTS, reply.getMessage());
     }
-    return Ack.of(command.getId(), reply);
+    return Ack.of(command.id, reply);
   }
 
   /** To shut out a member could cost the majority, and with it every way to mend that. */
@@ -162,13 +175,14 @@ final class CommandRoutes {
   }
 
   /** Why the evacuation would not fit. None if it would, or the log has the answer. */
-  private Veto misfit(String client, Command command) {
-    try (Share _ = plans.take(client, 1)) {
+  private Veto misfit(Taken taken, Command command) {
+    try (Share _ = plans.take(taken.client, 1)) {
       Evacuate asked = command.getEvacuate();
       StatusSnapshot snapshot = asked.getBack() ? leader.snapshotOfRacks() : leader.snapshot();
       if (snapshot.actions().stream().anyMatch(one -> one.id().equals(command.getId()))) {
         return Veto.NONE;
       }
+      bodies.requireHeapToCheck(backend.siteSize(), taken.size);
       LedgerCopy copy = RollCall.await(leader::ledger);
       WhatIf.Result night =
           new WhatIf(copy, leader.measurements(), copy.sampled() ? leader.traffic() : null, 0)

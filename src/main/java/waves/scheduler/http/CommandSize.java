@@ -12,8 +12,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
+import waves.control.proto.HostSpec;
 import waves.control.proto.Inventory;
 import waves.control.proto.Rebalance;
+import waves.control.proto.VmSpec;
+import waves.control.replica.SiteSize;
 import waves.site.BadInput;
 import waves.site.Json;
 
@@ -38,12 +41,22 @@ final class CommandSize {
 
   private long heapBytes;
   private int names;
+  private int rows;
   private Footprint work = Footprint.NONE;
 
   /**
+   * @param rows the VMs and hosts of its inventory
    * @param work what the leader does to check or plan the command before it logs it
    */
-  record Measured(long heapBytes, Footprint work) {}
+  record Measured(long heapBytes, int rows, Footprint work) {
+    long workBytes(SiteSize site) {
+      return work.bytes(Math.max(rows, site.rows()));
+    }
+
+    Measured withWork(Footprint other) {
+      return new Measured(heapBytes, rows, other);
+    }
+  }
 
   private CommandSize() {}
 
@@ -81,12 +94,14 @@ final class CommandSize {
     } catch (IOException e) {
       throw CommandReader.notACommand(e);
     }
-    return new Measured(leastOf(length) + size.heapBytes, size.work);
+    return new Measured(leastOf(length) + size.heapBytes, size.rows, size.work);
   }
 
   private void measure(CodedInputStream in, Descriptor type) throws IOException {
     heapBytes += BYTES_A_MESSAGE;
-    if (type.equals(Evacuate.getDescriptor())) {
+    if (type.equals(VmSpec.getDescriptor()) || type.equals(HostSpec.getDescriptor())) {
+      rows++;
+    } else if (type.equals(Evacuate.getDescriptor())) {
       work = Footprint.LEDGER_AND_PLAN;
     } else if (type.equals(Rebalance.getDescriptor())) {
       work = Footprint.LEDGER_OR_PLAN;

@@ -2,9 +2,12 @@ package waves.scheduler.http;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import waves.net.DescriptorBudget;
 import waves.net.DescriptorBudget.Use;
 
@@ -23,6 +26,7 @@ final class ConnectionShares<C> {
   private final DescriptorBudget descriptors;
   private final Map<C, String> addressOf = new HashMap<>();
   private final Map<C, String> clientOf = new HashMap<>();
+  private final Set<C> aside = new HashSet<>();
   private final Multiset<String> addresses = HashMultiset.create();
   private final Multiset<String> clients = HashMultiset.create();
 
@@ -54,7 +58,21 @@ final class ConnectionShares<C> {
     return true;
   }
 
+  /**
+   * Whether a refused connection may stay open for a moment. It then holds no place, but only a
+   * descriptor that no place could need.
+   */
+  synchronized boolean setAside(C connection) {
+    closed(connection);
+    return descriptors.free(Use.CLIENT) > places
+        && descriptors.tryTake(Use.CLIENT)
+        && aside.add(connection);
+  }
+
   synchronized void closed(C connection) {
+    if (aside.remove(connection)) {
+      descriptors.give(Use.CLIENT);
+    }
     if (addressOf.remove(connection) instanceof String address) {
       addresses.remove(address);
       descriptors.give(Use.CLIENT);
@@ -65,7 +83,7 @@ final class ConnectionShares<C> {
   }
 
   synchronized List<C> all() {
-    return List.copyOf(addressOf.keySet());
+    return List.copyOf(Sets.union(addressOf.keySet(), aside));
   }
 
   private long free() {

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.util.JsonFormat;
 import java.io.IOException;
 import java.nio.charset.CharsetEncoder;
 import java.util.HashSet;
@@ -34,7 +33,7 @@ final class JsonCommand {
     Set<String> given;
     try {
       given = keysOfBody(json);
-      JsonFormat.parser().merge(new String(json, UTF_8), command);
+      JsonBatches.read(json, command);
     } catch (IOException e) {
       throw CommandReader.notACommand(e);
     }

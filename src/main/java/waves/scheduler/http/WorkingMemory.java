@@ -1,7 +1,9 @@
 package waves.scheduler.http;
 
+import io.javalin.http.HttpStatus;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongSupplier;
 
 /**
  * The quarter of the heap in which large commands are carried out and large answers are built. A
@@ -15,12 +17,17 @@ final class WorkingMemory {
   /** Less needs no reservation, so `pause` and its like never wait here. */
   private static final int LEAST_KIB = 64;
 
+  private static final Duration ASK_EVERY = Duration.ofMillis(50);
+
   private final int sizeKib;
+  private final LongSupplier planningBytes;
   private final Duration patience;
   private final Semaphore freeKib;
   private final ClientTurns turns = new ClientTurns(1);
 
-  WorkingMemory(long heapBytes, Duration patience) {
+  /** {@code planningBytes} is what the leader's own planning takes at the moment. */
+  WorkingMemory(long heapBytes, LongSupplier planningBytes, Duration patience) {
+    this.planningBytes = planningBytes;
     this.patience = patience;
     sizeKib = Math.clamp(heapBytes / 4 >> 10, LEAST_KIB, Integer.MAX_VALUE);
     freeKib = new Semaphore(sizeKib, true);
@@ -35,6 +42,9 @@ final class WorkingMemory {
     long deadlineNanos = System.nanoTime() + patience.toNanos();
     Share turn = turns.await(client, deadlineNanos);
     try {
+      if (kib > sizeKib / 2) {
+        awaitLargePlan(deadlineNanos);
+      }
       Share room =
           HttpWaits.acquire(
               freeKib, kib, deadlineNanos, "Other large requests have this scheduler's memory.");
@@ -45,6 +55,22 @@ final class WorkingMemory {
     } catch (HttpRefusal refusal) {
       turn.close();
       throw refusal;
+    }
+  }
+
+  /**
+   * The moves need their plan, so it waits for no request. The largest requests wait for it, if the
+   * heap is so small for the site that the two would not fit together.
+   */
+  private void awaitLargePlan(long deadlineNanos) {
+    while (planningBytes.getAsLong() >> 10 > sizeKib / 2) {
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        throw new HttpRefusal(
+            HttpStatus.TOO_MANY_REQUESTS,
+            "The leader is making a plan, and its heap has no room for this request beside that."
+                + " Try again in a moment, or raise -Xmx in WAVES_JAVA_OPTS.");
+      }
+      HttpWaits.sleep(ASK_EVERY);
     }
   }
 }

@@ -12,12 +12,13 @@ import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.Inventory;
 import waves.control.proto.VmSpec;
+import waves.control.replica.SiteSize;
 
 class BodiesTest {
   private final Bodies bodies = withHeap(512 << 20);
 
   private static Bodies withHeap(long bytes) {
-    return new Bodies(bytes, new WorkingMemory(bytes, Duration.ZERO));
+    return new Bodies(bytes, new WorkingMemory(bytes, () -> 0, Duration.ZERO));
   }
 
   /** With rows of about 60 bytes. */
@@ -52,6 +53,18 @@ class BodiesTest {
     assertThat(work(Command.newBuilder().setEvacuate(evacuate.setAnyway(true))))
         .isEqualTo(Footprint.NONE);
     assertThat(work(Command.newBuilder().setSetPaused(true))).isEqualTo(Footprint.NONE);
+  }
+
+  @Test
+  void aHallIsCheckedOnlyIfItsSecondLedgerFitsBesideTheLeadersOwn() {
+    var files = new CommandSize.Measured(69 << 20, 49_000, Footprint.LEDGER_AND_PLAN);
+    bodies.requireHeapToCheck(SiteSize.NONE, files);
+    bodies.requireHeapToCheck(new SiteSize(49_000, 0), files);
+
+    var evacuating = new SiteSize(49_000, 45_000);
+    assertThatThrownBy(() -> bodies.requireHeapToCheck(evacuating, files))
+        .hasMessageContainingAll("a heap of 590 MiB", "--anyway");
+    withHeap(590 << 20).requireHeapToCheck(evacuating, files);
   }
 
   private static Footprint work(Command.Builder command) {

@@ -35,7 +35,7 @@ class ClientSharesTest {
 
   @Test
   void memoryIsRefusedOnlyToLargeRequestsAndOnlyWhileItIsTaken() {
-    var memory = new WorkingMemory(512 * MIB, Duration.ZERO);
+    var memory = new WorkingMemory(512 * MIB, () -> 0, Duration.ZERO);
     try (Share _ = memory.reserve("hog", 1_000 * MIB)) {
       assertThatThrownBy(() -> memory.reserve("hog", MIB)).hasMessageContaining("from hog");
       assertThatThrownBy(() -> memory.reserve("other", MIB)).hasMessageContaining("memory");
@@ -47,8 +47,19 @@ class ClientSharesTest {
   }
 
   @Test
+  void onlyTheLargestRequestsWaitForAPlanAndOnlyOnASmallHeap() {
+    var small = new WorkingMemory(512 * MIB, () -> 110 * MIB, Duration.ZERO);
+    assertThatThrownBy(() -> small.reserve("olga", 140 * MIB))
+        .hasMessageContaining("making a plan");
+    small.reserve("olga", 40 * MIB).close();
+    new WorkingMemory(1_024 * MIB, () -> 110 * MIB, Duration.ZERO)
+        .reserve("olga", 140 * MIB)
+        .close();
+  }
+
+  @Test
   void clientsTakeTurnsWithTheMemory() throws InterruptedException {
-    var memory = new WorkingMemory(512 * MIB, Duration.ofMinutes(10));
+    var memory = new WorkingMemory(512 * MIB, () -> 0, Duration.ofMinutes(10));
     List<String> served = new CopyOnWriteArrayList<>();
     List<Thread> requests = new ArrayList<>();
     try (Share _ = memory.reserve("hog", 100 * MIB)) {
@@ -87,7 +98,12 @@ class ClientSharesTest {
     assertThat(shares.all()).hasSize((int) Math.min(2_048, free) / 2);
     assertThat(shares.admit(-1, "dashboard") && shares.claim(-1, "operator")).isTrue();
 
-    IntStream.range(5_000, 10_000).forEach(silent -> shares.admit(silent, "dashboard"));
+    IntStream.range(5_000, 10_000)
+        .forEach(silent -> {
+          if (!shares.admit(silent, "dashboard")) {
+            shares.setAside(silent);
+          }
+        });
     assertThat(shares.admit(-2, "desk") && shares.claim(-2, "operator at desk")).isTrue();
 
     shares.all().forEach(shares::closed);
