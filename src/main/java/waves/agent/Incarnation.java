@@ -38,6 +38,7 @@ import waves.control.proto.CpuQuestion;
 import waves.control.proto.IndexDisks;
 import waves.control.proto.IndexState;
 import waves.control.proto.Lane;
+import waves.control.proto.LaneReading;
 import waves.control.proto.Letter;
 import waves.control.proto.OfferState;
 import waves.control.proto.Outcome;
@@ -417,6 +418,13 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   @Override
   public boolean dismissDeputy(Attempt attempt) {
     return deputy.dismiss(attempt.getId());
+  }
+
+  @Override
+  public List<LaneReading> readLanes(Attempt attempt) {
+    return attempts.get(attempt.getId()) instanceof Sending sending
+        ? sending.readLanes()
+        : List.of();
   }
 
   @Override

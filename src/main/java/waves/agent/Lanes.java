@@ -32,7 +32,7 @@ final class Lanes {
         }
         leases.put(
             Route.of(lane.getLink(), Address.parse(lane.getAddress()), lane.getMtu(), scale),
-            new Lease(lane.getBytesPerS(), lane.getAllowanceBytes(), untilS));
+            Lease.of(lane, untilS));
       }
     } catch (IllegalArgumentException e) {
       throw new IOException("cannot dial " + destination + ": " + e.getMessage(), e);

@@ -11,6 +11,7 @@ import waves.agent.reference.Referrer;
 import waves.agent.stream.OutgoingStream;
 import waves.agent.stream.StreamSettings;
 import waves.agent.stream.StreamStatus;
+import waves.control.host.Boosted;
 import waves.control.proto.Attempt;
 import waves.control.proto.DiskCopy;
 import waves.control.proto.Lane;
@@ -73,7 +74,7 @@ final class Referring implements Referrer.Link {
   }
 
   void leased(List<Lane> lanes) {
-    leasedBytesPerS = lanes.stream().mapToDouble(Lane::getBytesPerS).sum() / settings.scale();
+    leasedBytesPerS = lanes.stream().mapToDouble(Boosted::topBytesPerS).sum() / settings.scale();
   }
 
   void hurry() {

@@ -27,6 +27,7 @@ import waves.agent.stream.StreamSettings;
 import waves.agent.stream.StreamStatus;
 import waves.control.proto.Attempt;
 import waves.control.proto.Lane;
+import waves.control.proto.LaneReading;
 import waves.control.proto.Letter;
 import waves.control.proto.Progress;
 
@@ -101,6 +102,10 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
 
   double carriedBytes() {
     return stream.status().carriedBytes();
+  }
+
+  List<LaneReading> readLanes() {
+    return stream.readLanes();
   }
 
   double owedUntilS() {

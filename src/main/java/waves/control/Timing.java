@@ -11,6 +11,12 @@ public final class Timing {
   /** How long a leader takes a lease to last. */
   public static final double LEASE_WAIT_S = LEASE_S / LEAST_PACE;
 
+  /**
+   * A boost ends at least this long before its lease. The low rate that follows leaves room for a
+   * new leader, which knows nothing of the boost, to lease the whole budget.
+   */
+  public static final double BOOST_CLEARANCE_S = 0.6;
+
   /** The most seconds that a fast clock counts in a true one. More was a leap or a freeze. */
   public static final double MOST_PACE = 1.25;
 

@@ -22,6 +22,9 @@ public record Tuning(long leastAllowanceBytes, double spareShare, boolean shared
    */
   public static final double MOST_BURST_S = 0.017;
 
+  /** A boost lifts a lane's rate to at most this many times that of its lease. */
+  public static final int MOST_BOOST = 2;
+
   /** A group of so many has its hosts to itself while it is stopped. */
   public static final int LARGE_GROUP = 16;
 

@@ -52,6 +52,9 @@ final class Halls {
   /** The VMs that have begun to run on another host, until the operator has read their status. */
   final List<String> switched = new ArrayList<>();
 
+  /** Whether {@link Stalls} are going on. */
+  boolean stalling;
+
   /** How many guests have been started, which numbers the versions of their data. */
   long starts;
 

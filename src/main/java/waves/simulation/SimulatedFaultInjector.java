@@ -56,6 +56,12 @@ final class SimulatedFaultInjector {
         () -> halls.network.storm(null));
   }
 
+  /** As {@link Stalls}, but on record as a fault of every agent. */
+  void stall(double share, boolean together, double forS) {
+    new Stalls(halls, share, together).run(scene.nowS() + forS);
+    last("stall", Scope.AGENTS, List.copyOf(halls.hosts.keySet()), forS + Stalls.SLICE_S, () -> {});
+  }
+
   void partition(Network.Partition cut, double forS) {
     List<String> names =
         Sets.union(cut.one(), cut.other()).stream().map(node -> node.name).sorted().toList();

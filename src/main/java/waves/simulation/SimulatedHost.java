@@ -27,6 +27,7 @@ import waves.control.proto.Guest;
 import waves.control.proto.GuestState;
 import waves.control.proto.IndexDisks;
 import waves.control.proto.Lane;
+import waves.control.proto.LaneReading;
 import waves.control.proto.Outcome;
 import waves.control.proto.Progress;
 import waves.control.proto.ToAgent;
@@ -427,6 +428,11 @@ final class SimulatedHost implements HostEffects, SimulatedProcess.Program {
             fail(attempt, "the hypervisor refused to stop the guest");
           }
         });
+  }
+
+  @Override
+  public List<LaneReading> readLanes(Attempt attempt) {
+    return outgoing(attempt) instanceof Stream stream ? stream.readLanes() : List.of();
   }
 
   @Override

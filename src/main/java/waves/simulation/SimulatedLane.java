@@ -2,16 +2,20 @@ package waves.simulation;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import waves.agent.stream.AnswerLog;
 import waves.agent.stream.Lease;
 import waves.agent.stream.WireCost;
+import waves.control.Timing;
 import waves.control.Tuning;
 import waves.control.proto.Lane;
+import waves.control.proto.LaneReading;
 import waves.control.proto.LaneUse;
 
 /**
  * A stream's use of one path. Whatever its lease gives and it cannot send is saved up, to the limit
  * of its allowance, and lands on the link at once when it can: as unspent tokens do, and the bytes
- * that a kernel holds while the path is cut. Such a burst loads the link but advances no copy.
+ * that a kernel holds while the path is cut. Such a burst loads the link. It advances the copy only
+ * under {@link Stalls}, since a schedule has no way to show it.
  */
 final class SimulatedLane {
   /** A TLS handshake, in real bytes. */
@@ -30,6 +34,9 @@ final class SimulatedLane {
   private final double roundTripS;
   private final Trail trail;
   private final double earlierLanesBytes;
+  private final AnswerLog answers = new AnswerLog();
+  private Lease lease = new Lease(0, 0, 0);
+  private int mtu;
   private double leasedBytesPerS;
   private long allowanceBytes;
   private @Nullable LaneUse lastUse;
@@ -76,15 +83,21 @@ final class SimulatedLane {
     wires.forEach(wire -> wire.add(this));
   }
 
-  void renew(Lane next) {
-    if (next.getBytesPerS() == leasedBytesPerS && next.getAllowanceBytes() == allowanceBytes) {
+  void renew(Lane next, double untilClockS) {
+    lease = Lease.of(next, untilClockS);
+    mtu = next.getMtu();
+    followLease();
+  }
+
+  private void followLease() {
+    lease = lease.at(stream.source.node.nowS());
+    if (lease.bytesPerS() == leasedBytesPerS && lease.allowanceBytes() == allowanceBytes) {
       return;
     }
-    leasedBytesPerS = next.getBytesPerS();
-    allowanceBytes = next.getAllowanceBytes();
-    double marginBytes =
-        new Lease(leasedBytesPerS, (double) allowanceBytes, 0).marginBytes(roundTripS, scale);
-    payloadShare = new WireCost(scale, next.getMtu()).payloadShare(marginBytes);
+    leasedBytesPerS = lease.bytesPerS();
+    allowanceBytes = (long) lease.allowanceBytes();
+    double marginBytes = lease.frameMarginBytes(roundTripS, scale);
+    payloadShare = new WireCost(scale, mtu).payloadShare(marginBytes);
     // Each frame waits for its tokens, and then for its answer.
     double frameS = marginBytes / 2 / leasedBytesPerS;
     reachBytesPerS = Math.min(leasedBytesPerS, allowanceBytes / (roundTripS + frameS));
@@ -102,13 +115,36 @@ final class SimulatedLane {
         : bytes;
   }
 
-  void pass(double spanS) {
+  void pass(double spanS, double nowS) {
     carriedBytes += flowBytesPerS * spanS;
+    if (lease.base() != null && flowBytesPerS > 0) {
+      noteAnswers(spanS, nowS);
+    }
     leasedBytes += live ? leasedBytesPerS * spanS : 0;
     if (live && open && savedBytes < mostSavedBytes()) {
       double unusedBytes = (leasedBytesPerS - flowBytesPerS) * spanS;
       savedBytes = Math.min(savedBytes + unusedBytes, mostSavedBytes());
     }
+  }
+
+  private void noteAnswers(double spanS, double nowS) {
+    SimulatedProcess source = stream.source.node;
+    double answeredBytes = carriedBytes - trail.bytes(nowS);
+    for (int back = (int) (Math.min(spanS, Timing.REPORT_S) / AnswerLog.GRAIN_S);
+        back >= 0;
+        back--) {
+      double agoS = back * AnswerLog.GRAIN_S;
+      answers.note(answeredBytes - flowBytesPerS * agoS, source.nowS() - source.clockRate() * agoS);
+    }
+  }
+
+  LaneReading read(double nowS) {
+    return answers
+        .read(carriedBytes - trail.bytes(nowS), earlierLanesBytes)
+        .setLink(path)
+        .setExposedBytes(trail.bytes(nowS) + savedBytes)
+        .setStalledS(Double.isNaN(blockedSinceS) ? 0 : nowS - blockedSinceS)
+        .build();
   }
 
   /**
@@ -118,6 +154,7 @@ final class SimulatedLane {
    * @param through whether both agents run and can reach each other
    */
   void offer(double nowS, boolean leased, boolean admitted, boolean through, boolean sending) {
+    followLease();
     live = leased;
     boolean clear = admitted && through && up();
     if (!admitted) {
@@ -164,6 +201,7 @@ final class SimulatedLane {
       stuck = false;
       savedBytes = 0;
       carriedBytes += burstBytes;
+      stream.caughtUp(burstBytes * payloadShare);
     }
     if (next != flowBytesPerS) {
       trail.flows((double) next, nowS);
@@ -234,10 +272,8 @@ final class SimulatedLane {
   }
 
   double nextChangeS(double nowS) {
-    if (!open) {
-      return opensAtS;
-    }
-    return nowS < answeredAtS ? answeredAtS : Double.POSITIVE_INFINITY;
+    double atS = !open ? opensAtS : nowS < answeredAtS ? answeredAtS : Double.POSITIVE_INFINITY;
+    return Math.min(atS, stream.source.node.trueS(lease.boostEndsAtS()));
   }
 
   double leasedBytes() {

@@ -117,6 +117,11 @@ public final class Simulation {
     trouble = () -> new NetworkTrouble(halls, log, injector).schedule(spanS, meanGapS);
   }
 
+  /** From now on, freezes each agent for this share of the time. See {@link Stalls}. */
+  public void stall(double share, boolean together) {
+    new Stalls(halls, share, together).run(Double.POSITIVE_INFINITY);
+  }
+
   /** Has the operator give these commands during the night. {@code notes} hears of refusals. */
   public void script(List<ScriptedCommand> commands, Consumer<String> notes) {
     script = new ScriptPlayer(scene.world, commands, new ScriptEffects(this), notes);

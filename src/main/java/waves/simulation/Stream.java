@@ -10,6 +10,7 @@ import waves.audit.evidence.Event;
 import waves.control.proto.Attempt;
 import waves.control.proto.GuestState;
 import waves.control.proto.Lane;
+import waves.control.proto.LaneReading;
 import waves.control.proto.Progress;
 import waves.world.Fault;
 import waves.world.GuestMemory;
@@ -69,6 +70,9 @@ final class Stream {
 
   /** The part of its rate that the copy has bytes for. */
   private double use;
+
+  /** The memory that bursts have carried since it was last brought up to date. */
+  private double caughtUpBytes;
 
   private double pace = 1;
   private double passedS;
@@ -216,7 +220,7 @@ final class Stream {
       List<SimulatedLane> dropped = new ArrayList<>(lanes);
       for (int i = 0; i < next.size(); i++) {
         SimulatedLane lane = laneOn(next.get(i).getLink());
-        lane.renew(next.get(i));
+        lane.renew(next.get(i), untilClockS);
         dropped.remove(lane);
       }
       close(dropped);
@@ -310,6 +314,16 @@ final class Stream {
         .setCarriedBytes(carriedBytes)
         .setBackedUp(backedUp)
         .build();
+  }
+
+  /** One of its lanes has sent this much payload at once. */
+  void caughtUp(double payloadBytes) {
+    caughtUpBytes += halls.stalling ? payloadBytes / compressor.packed() : 0;
+  }
+
+  List<LaneReading> readLanes() {
+    pass();
+    return lanes.stream().map(lane -> lane.read(scene.nowS())).toList();
   }
 
   /** Ends the stream and resets its lanes. */
@@ -547,14 +561,15 @@ final class Stream {
       passedS = scene.nowS();
       heardAtS = hearing ? passedS : heardAtS;
       for (SimulatedLane lane : lanes) {
-        lane.pass(spanS);
+        lane.pass(spanS, passedS);
       }
       double leftShare = passDisk(spanS);
       if (copy != null) {
         double beforeBytes = copy.sentBytes;
-        copy.advance(scene.nightS(), leftShare * memoryBytesPerS);
+        copy.advance(scene.nightS(), leftShare * (memoryBytesPerS + caughtUpBytes / spanS));
         compressor.sent(copy.sentBytes - beforeBytes);
       }
+      caughtUpBytes = 0;
     }
   }
 

@@ -87,7 +87,12 @@ final class Ordeal {
      * Moves to targets, rebalances, and drains that put their VMs back. Half of them are beside a
      * night, as {@link #MIXED} is, and the rest are routine work with no evacuation.
      */
-    TARGETS
+    TARGETS,
+    /**
+     * A night in which agents stall in spells, so that the links are overbooked. The halls are
+     * close, and each spell ends at once, which leaves the lanes free to use all that they hold.
+     */
+    STALLED
   }
 
   /** How a trial went. */
@@ -136,7 +141,11 @@ final class Ordeal {
     world = hall.withFaults(FaultDraw.draw(hall.site(), seed, TROUBLE_S, gapS));
     var setup =
         new Setup(seed, random.nextBoolean() ? 3 : 5, 1, random.nextInt(4) == 0 ? 256 : 1, parts);
-    simulation = new Simulation(world, setup.apart(roundTripS(seed)), Writer.nullWriter());
+    simulation =
+        new Simulation(
+            world,
+            setup.apart(roundTripS(seed) / (kind == Kind.STALLED ? 10 : 1)),
+            Writer.nullWriter());
     simulation.troubleNetwork(TROUBLE_S, 5 * MEAN_FAULT_GAPS_S.get(random.nextInt(3)));
     drains =
         hasDrains(kind, seed)
@@ -243,6 +252,9 @@ final class Ordeal {
         isRoutine
             ? Command.newBuilder().setSurvey(Inventories.encode(world.site()))
             : simulation.evacuation());
+    if (kind == Kind.STALLED) {
+      planStalls();
+    }
     var meddler = new Meddler(simulation, random.split());
     var follower = new EventFollower(simulation);
     double steeringPerS = random.nextInt(3) * 0.2;
@@ -293,6 +305,16 @@ final class Ordeal {
         evidence,
         meddler.hearsay.repeats(),
         figures);
+  }
+
+  private void planStalls() {
+    for (double atS = 0; atS < TROUBLE_S; ) {
+      double share = random.nextDouble(0.05, 0.4);
+      boolean together = random.nextInt(4) == 0;
+      double forS = random.nextDouble(4, 15);
+      simulation.scene.agenda.after(atS, () -> simulation.injector.stall(share, together, forS));
+      atS += forS + random.nextDouble(0.1, 4);
+    }
   }
 
   /**

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import waves.agent.compression.Codec;
 import waves.agent.compression.EffortChooser;
 import waves.agent.stream.StreamStatus.LaneStatus;
+import waves.control.proto.LaneReading;
 import waves.net.Identity;
 import waves.net.SecureSocket;
 
@@ -170,6 +171,24 @@ public final class OutgoingStream implements Closeable {
           .filter(lane -> lane.route.link().equals(link))
           .mapToDouble(lane -> lane.pacer.unansweredBytes())
           .sum();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** How each lane stands at this moment, for a leader that overbooks its links. */
+  public List<LaneReading> readLanes() {
+    lock.lock();
+    try {
+      double nowS = settings.nowS();
+      return lanes.values().stream()
+          .map(lane ->
+              lane.pacer
+                  .read(closedLanesBytes.getOrDefault(lane.route.link(), 0.0), nowS)
+                  .setLink(lane.route.link())
+                  .setStalledS(lane.stalledS(nowS))
+                  .build())
+          .toList();
     } finally {
       lock.unlock();
     }

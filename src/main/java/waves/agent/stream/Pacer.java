@@ -4,6 +4,7 @@ import static waves.control.Tuning.MOST_BURST_S;
 
 import org.jspecify.annotations.Nullable;
 import waves.control.RoundTrip;
+import waves.control.proto.LaneReading;
 
 /**
  * A lane's token bucket. It starts empty, fills only while the lease is live, and never has more
@@ -32,6 +33,7 @@ final class Pacer {
   private final LaneStalls stalls = new LaneStalls();
   private final LaneClock clock = new LaneClock();
   private final RoundTrip roundTrip = new RoundTrip();
+  private final AnswerLog answers = new AnswerLog();
   private final int scale;
   private Lease lease = Lease.NONE;
   private double filledAtS;
@@ -61,13 +63,16 @@ final class Pacer {
   }
 
   /** Returns whether that does more than prolong a live lease. */
-  boolean renew(Lease next, double nowS) {
+  boolean renew(Lease granted, double nowS) {
+    Lease next = granted.at(nowS);
     boolean prolongs =
         live(nowS)
             && next.bytesPerS() == lease.bytesPerS()
             && next.allowanceBytes() == lease.allowanceBytes();
     fill(nowS);
-    if (next.bytesPerS() < lease.bytesPerS() || next.untilS() < lease.untilS()) {
+    if (next.base() != null && lease.base() == null) {
+      fallBehind(nowS);
+    } else if (next.bytesPerS() < lease.bytesPerS() || next.untilS() < lease.untilS()) {
       stalls.slowTo(next.bytesPerS());
       if (spareBytes(next) < 0) {
         fallBehind(nowS);
@@ -114,8 +119,9 @@ final class Pacer {
     return lease.allowanceBytes();
   }
 
+  /** The part of its margin that frames are sized for. */
   double marginBytes() {
-    return lease.marginBytes(roundTrip.seconds(), scale);
+    return lease.frameMarginBytes(roundTrip.seconds(), scale);
   }
 
   RoundTrip roundTrip() {
@@ -221,6 +227,17 @@ final class Pacer {
   void settle(double bytes, double nowS) {
     fill(nowS);
     settledBytes += bytes;
+    if (lease.base() != null) {
+      answers.note(settledBytes, nowS);
+    }
+  }
+
+  /** How it stands now, after so many bytes of earlier lanes on its link. */
+  LaneReading.Builder read(double earlierBytes, double nowS) {
+    fill(nowS);
+    return answers
+        .read(settledBytes, earlierBytes)
+        .setExposedBytes(unansweredBytes() + debtBytes + tokens + withheldBytes);
   }
 
   /** The allowance, or what is unacknowledged where a lease has cut the allowance below that. */
@@ -242,6 +259,14 @@ final class Pacer {
   }
 
   private void fill(double nowS) {
+    if (nowS >= lease.boostEndsAtS()) {
+      fillTo(Math.clamp(filledAtS, lease.boostEndsAtS(), nowS));
+      lease = lease.at(nowS);
+    }
+    fillTo(nowS);
+  }
+
+  private void fillTo(double nowS) {
     boolean trusted = nowS - filledAtS <= LONGEST_TRUSTED_GAP_S;
     if (!trusted) {
       fallBehind(nowS);
@@ -261,9 +286,11 @@ final class Pacer {
     tokens -= repaidBytes;
     spentBytes += repaidBytes;
     settledBytes += repaidBytes;
-    double burstBytes = trusted && live(nowS) ? MOST_BURST_S * lease.bytesPerS() : 0;
+    // On an overbooked link the leader counts on the allowance alone, which is wide there.
+    double burstBytes =
+        trusted && live(nowS) && lease.base() == null ? MOST_BURST_S * lease.bytesPerS() : 0;
     double lateBytes = unansweredBytes() - travellingBytes();
-    double marginBytes = marginBytes();
+    double marginBytes = lease.marginBytes(roundTrip.seconds(), scale);
     double keptBytes =
         Math.min(tokens, Math.max(Math.min(headroom(), marginBytes), burstBytes - lateBytes));
     forgoneForAnswersBytes +=

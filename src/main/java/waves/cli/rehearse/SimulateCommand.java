@@ -114,6 +114,15 @@ final class SimulateCommand implements Callable<Integer> {
               + " messages are lost, repeated, delayed and reordered.")
   @Nullable Double faultGapS;
 
+  /**
+   * For benchmarks: as in {@code bench/lab-night}, the share of the time that agents are frozen.
+   */
+  @Option(names = "--stall", hidden = true)
+  double stalledShare;
+
+  @Option(names = "--together", hidden = true)
+  boolean stalledTogether;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (schedulers != 3 && schedulers != 5) {
@@ -218,6 +227,9 @@ final class SimulateCommand implements Callable<Integer> {
         var progress = new ProgressLine()) {
       var simulation = new Simulation(world, setup, schedule);
       simulation.script(commands, progress::note);
+      if (stalledShare > 0) {
+        simulation.stall(stalledShare, stalledTogether);
+      }
       if (faultGapS != null) {
         simulation.troubleNetwork(troubleS(world), 3 * faultGapS);
       }

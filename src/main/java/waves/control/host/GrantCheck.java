@@ -1,6 +1,7 @@
 package waves.control.host;
 
 import org.jspecify.annotations.Nullable;
+import waves.control.Tuning;
 import waves.control.proto.Grant;
 import waves.control.proto.Lane;
 
@@ -13,8 +14,12 @@ final class GrantCheck {
     for (int i = 0; i < grant.getOrdersCount(); i++) {
       for (Lane lane : grant.getOrders(i).getLanesList()) {
         if (!(lane.getBytesPerS() >= 0 && Double.isFinite(lane.getBytesPerS()))
+            || !(lane.getBoostBytesPerS() >= 0 && Double.isFinite(lane.getBoostBytesPerS()))
             || lane.getAllowanceBytes() < 0) {
           return "a lease on %s is not an amount".formatted(lane.getLink());
+        }
+        if (lane.getBoostBytesPerS() > Tuning.MOST_BOOST * lane.getBytesPerS() + 1) {
+          return "a boost on %s is too high for its lease".formatted(lane.getLink());
         }
         if (lane.getBytesPerS() > 0 && !fits(grant, lane.getLink())) {
           return "the leases on %s add up to more than its budget".formatted(lane.getLink());

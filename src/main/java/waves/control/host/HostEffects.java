@@ -7,6 +7,7 @@ import waves.control.proto.Belongs;
 import waves.control.proto.Booking;
 import waves.control.proto.IndexDisks;
 import waves.control.proto.Lane;
+import waves.control.proto.LaneReading;
 import waves.control.proto.Outcome;
 import waves.control.proto.ToScheduler;
 
@@ -109,6 +110,11 @@ public interface HostEffects {
 
   /** Answered by {@link HostAgent#progressed}, with only the stream's figures before round one. */
   void poll(Attempt attempt);
+
+  /** How the lanes of a source's open stream stand at this moment. */
+  default List<LaneReading> readLanes(Attempt attempt) {
+    return List.of();
+  }
 
   /** All that a source's open stream has put on the wire by now, or 0. */
   default double carriedBytes(Attempt attempt) {

@@ -55,6 +55,7 @@ record Remainder(List<Lane> lanes) {
 
   private static Lane lower(Lane lease, Lane most) {
     return lease.toBuilder()
+        .clearBoostBytesPerS()
         .setBytesPerS(Math.min(lease.getBytesPerS(), most.getBytesPerS()))
         .setAllowanceBytes(Math.min(lease.getAllowanceBytes(), most.getAllowanceBytes()))
         .build();

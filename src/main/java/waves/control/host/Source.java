@@ -110,7 +110,7 @@ final class Source extends Side {
     }
     noteRate(nowS);
     throttle.hear(order, nowS);
-    boolean otherLanes = !order.getLanesList().equals(lanes);
+    boolean otherLanes = !Boosted.areAlike(order.getLanesList(), lanes);
     boolean changed = otherLanes || order.getNearBytes() > 2 * nearBytes;
     if (changed) {
       leastPollS = LEAST_POLL_S;
@@ -121,7 +121,7 @@ final class Source extends Side {
       lanesChanged = true;
       bytesPerS = 0;
       for (int i = 0; i < order.getLanesCount(); i++) {
-        bytesPerS += order.getLanes(i).getBytesPerS();
+        bytesPerS += Boosted.topBytesPerS(order.getLanes(i));
       }
     }
     leaseUntilS = grant.getAskedAtS() + grant.getLeaseS();
@@ -604,6 +604,7 @@ final class Source extends Side {
     AttemptReport.Builder report =
         super.report(nowS)
             .setStreamClosed(streamClosed)
+            .setCanBoost(true)
             .setOverran(overran)
             .setOwnerActed(ownerActed)
             .setHeldBack(heldBack)
@@ -620,6 +621,9 @@ final class Source extends Side {
       report
           .setCompressibility(compression.figures())
           .setCompressorBytesPerS(compression.bytesPerS());
+    }
+    if (!streamClosed && lanes.stream().anyMatch(Lane::hasBoostUntilS)) {
+      report.addAllReadings(effects.readLanes(attempt));
     }
     if (remainder != null && !streamClosed) {
       report.addAllRemainder(remainder.lanes());

@@ -661,6 +661,7 @@ public final class Leader {
       dueAtS = Math.min(dueAtS, switchovers.order(flights.undecided(), nowS));
     }
     rightOfWay.review(nowS);
+    dueAtS = Math.min(dueAtS, leases.boost(nowS));
     if (needsLog) {
       prover.hurry(nowS);
     }

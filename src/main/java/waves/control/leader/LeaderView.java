@@ -371,7 +371,7 @@ public final class LeaderView {
             new LinkLeases(
                 account.name,
                 (double) account.budgetBytesPerS,
-                (double) account.heldBytesPerS,
+                account.leasedBytesPerS(),
                 account.carriedBytesPerS(nowS),
                 leases.accounts().roundTripS(account.name),
                 (double) account.heldAllowanceBytes,

@@ -4,6 +4,7 @@ import java.util.List;
 import waves.control.ClockGaps;
 import waves.control.SchedulerEffects;
 import waves.control.Timing;
+import waves.control.leader.leases.Exposure.Boost;
 import waves.control.leader.leases.LaneLease;
 import waves.control.leader.leases.LeaderAttempt;
 import waves.control.leader.leases.Leases;
@@ -81,7 +82,7 @@ public final class Granter {
       }
     }
     budgets.state(session, grant);
-    if (!session.calls.isEmpty()) {
+    if (session.readings.call(seq, nowS) || !session.calls.isEmpty()) {
       grant.setCall(true);
       session.calls.forEach(call -> call.called(seq));
       session.calls.clear();
@@ -194,24 +195,38 @@ public final class Granter {
       Lane last = lane.stated;
       double bytesPerS =
           flight.lease.isYielding() ? 0 : lane.grantedBytesPerS / flight.sender.clock.pace();
+      Boost boost = lane.exposure.state(seq);
       if (last == null
+          || (boost == null ? last.hasBoostUntilS() : !isStated(boost, last, flight))
           || last.getBytesPerS() != bytesPerS
           || last.getAllowanceBytes() != lane.grantedAllowanceBytes
           || last.getBudgetBytesPerS() != lane.raisedUnderBytesPerS
           || last.getMtu() != lane.account.mtu) {
         changed = true;
-        lane.stated =
+        Lane.Builder stated =
             Lane.newBuilder()
                 .setLink(lane.account.name)
                 .setAddress(last == null ? address(flight, lane) : last.getAddress())
                 .setBytesPerS(bytesPerS)
                 .setAllowanceBytes(lane.grantedAllowanceBytes)
                 .setMtu(lane.account.mtu)
-                .setBudgetBytesPerS(lane.raisedUnderBytesPerS)
-                .build();
+                .setBudgetBytesPerS(lane.raisedUnderBytesPerS);
+        if (boost != null) {
+          stated.setBoostBytesPerS(bytesPerS(boost, flight)).setBoostUntilS(boost.untilS);
+        }
+        lane.stated = stated.build();
       }
     }
     return changed || count != flight.lease.order.getLanesCount();
+  }
+
+  private static double bytesPerS(Boost boost, LeaderAttempt flight) {
+    return boost.bytesPerS / flight.sender.clock.pace();
+  }
+
+  private static boolean isStated(Boost boost, Lane last, LeaderAttempt flight) {
+    return last.getBoostUntilS() == boost.untilS
+        && last.getBoostBytesPerS() == bytesPerS(boost, flight);
   }
 
   /** It cannot change during an attempt, which names one incarnation of the destination. */

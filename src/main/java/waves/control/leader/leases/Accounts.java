@@ -99,7 +99,7 @@ public final class Accounts {
 
   /** What the moves' rates may add up to. */
   public LinkRates usable() {
-    return requireNonNull(topology).rates(hop -> (double) of(hop).usableBytesPerS);
+    return requireNonNull(topology).rates(hop -> (double) of(hop).routableBytesPerS());
   }
 
   void ageRoundTrips(double nowS) {

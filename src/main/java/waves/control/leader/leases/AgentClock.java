@@ -26,8 +26,13 @@ public final class AgentClock {
   private final Deque<Reading> readings = new ArrayDeque<>();
   private double pace = 1;
 
+  private Ask previous = Ask.NONE;
+  private Ask last = Ask.NONE;
+
   void hear(Ask report) {
     double nowS = report.arrivedAtS();
+    previous = last;
+    last = report;
     while (!recent.isEmpty() && nowS - recent.getFirst().arrivedAtS() > KEPT_S) {
       recent.removeFirst();
     }
@@ -56,6 +61,33 @@ public final class AgentClock {
   private static double paceBetween(Ask first, Ask last) {
     double gainS = aheadS(last) - aheadS(first);
     return gainS < LEAST_GAIN_S ? 1 : 1 + gainS / (last.arrivedAtS() - first.arrivedAtS());
+  }
+
+  /**
+   * The latest that its clock can have shown this time, if that was before its last report. It is
+   * counted on from the report before, so that a clock which gains or leaps only makes it later.
+   */
+  double latestS(double itsS) {
+    double sinceS = Math.max(0, itsS - previous.sentAtS()) / Timing.LEAST_PACE;
+    return previous.equals(Ask.NONE)
+        ? last.arrivedAtS()
+        : Math.min(last.arrivedAtS(), previous.arrivedAtS() + sinceS);
+  }
+
+  /**
+   * The most that our clock has lately gained on it, as of its last report. That is infinite unless
+   * its reports go back this far.
+   */
+  double leaderGainS(double spanS) {
+    if (recent.isEmpty()
+        || last.arrivedAtS() - recent.getFirst().arrivedAtS() < Math.max(spanS, LEAST_SPAN_S)) {
+      return Double.POSITIVE_INFINITY;
+    }
+    double gainS = 0;
+    for (Ask old : recent) {
+      gainS = Math.max(gainS, aheadS(old) - aheadS(last));
+    }
+    return gainS;
   }
 
   /** Seconds of its clock to one of ours, or 1 unless it is plainly fast. */

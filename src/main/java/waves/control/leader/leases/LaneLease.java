@@ -23,6 +23,11 @@ public final class LaneLease {
   long heldBytesPerS;
   public long rateLoweredSeq;
 
+  public final Exposure exposure = new Exposure(this);
+
+  /** Its stream, hosts and racks hold this for it, where it is more than the rate. */
+  long heldBoostBytesPerS;
+
   /** False once the lane should close. */
   public boolean wanted = true;
 
@@ -57,6 +62,21 @@ public final class LaneLease {
 
   LaneLease(PathAccount account) {
     this.account = account;
+  }
+
+  /** The rate that it should be granted. On an overbooked path, boosts make up the rest. */
+  long baseBytesPerS() {
+    return Math.ceilDiv(targetBytesPerS, account.stretch()) + trickleBytesPerS;
+  }
+
+  /** The part of its target that it has been granted, or can be boosted to. */
+  public long reachBytesPerS() {
+    return Math.min(targetBytesPerS, account.stretch() * grantedBytesPerS);
+  }
+
+  /** The highest rate that its source may be using. */
+  long peakBytesPerS() {
+    return Math.max(heldBytesPerS, heldBoostBytesPerS);
   }
 
   void holdAllowance(long bytes) {
@@ -100,12 +120,13 @@ public final class LaneLease {
 
   /** At its target, or at what it still holds. */
   long mostBytesInASecond() {
-    return Math.max(targetBytesPerS + trickleBytesPerS, heldBytesPerS)
+    return Math.max(targetBytesPerS + trickleBytesPerS, peakBytesPerS())
         + Math.max(wantedAllowanceBytes, heldAllowanceBytes);
   }
 
   boolean holdsNothing() {
-    return heldBytesPerS == 0
+    return peakBytesPerS() == 0
+        && exposure.bytes() == 0
         && heldAllowanceBytes == 0
         && loggedAllowanceBytes == 0
         && loggingAllowanceBytes == 0;

@@ -31,8 +31,9 @@ public final class LeaseTrace {
     for (LeaderAttempt flight : leases.flights()) {
       long bytesPerS = 0;
       for (LaneLease lane : flight.lease.lanes) {
-        bytesPerS += lane.grantedBytesPerS;
-        lane.account.links.forEach(link -> granted.merge(link, lane.grantedBytesPerS, Long::sum));
+        long boosted = Math.max(lane.grantedBytesPerS, lane.reachBytesPerS());
+        bytesPerS += boosted;
+        lane.account.links.forEach(link -> granted.merge(link, boosted, Long::sum));
       }
       report("move_lease", flight, describe(flight, bytesPerS), current);
     }
@@ -68,13 +69,21 @@ public final class LeaseTrace {
 
   private List<Object> describe(LinkAccount link, long grantedBytesPerS) {
     return List.of(
-        "link", link.name,
-        "from", link.hop.from(),
-        "budget", link.budgetBytesPerS,
-        "room", link.reviewedRoomBytesPerS,
-        "usable", link.usableBytesPerS,
-        "routed", link.routedBytesPerS,
-        "granted", grantedBytesPerS,
-        "margin_s", leases.marginS());
+        "link",
+        link.name,
+        "from",
+        link.hop.from(),
+        "budget",
+        link.budgetBytesPerS,
+        "room",
+        link.reviewedRoomBytesPerS,
+        "usable",
+        link.routableBytesPerS(),
+        "routed",
+        link.routedBytesPerS,
+        "granted",
+        grantedBytesPerS,
+        "margin_s",
+        leases.marginS());
   }
 }

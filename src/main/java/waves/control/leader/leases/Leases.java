@@ -15,6 +15,7 @@ import waves.control.RoundTrip;
 import waves.control.Timing;
 import waves.control.Tuning;
 import waves.control.ledger.Fleet;
+import waves.control.proto.AttemptReport;
 import waves.planner.links.LinkRates;
 import waves.planner.work.Controls;
 import waves.site.Hop;
@@ -53,6 +54,8 @@ public final class Leases {
   private final Untangler untangler;
   private final Window window;
   private final Receipts receipts;
+  private final Overbooking overbooking = new Overbooking(flights, accounts);
+  private final Boosts boosts;
 
   private double opensAtS;
   private double seenAtS;
@@ -76,6 +79,7 @@ public final class Leases {
     window = new Window(tuning);
     slowHosts = new SlowHosts(flights, window);
     untangler = new Untangler(tuning.leastAllowanceBytes());
+    boosts = new Boosts(flights, accounts, overbooking, toGrant);
     receipts = new Receipts(window, slowHosts, this::changed);
     router = new Router(accounts, tuning.leastAllowanceBytes());
   }
@@ -108,6 +112,12 @@ public final class Leases {
     return clogging.stream().distinct().sorted().toList();
   }
 
+  /** Follows {@link Receipts#hear}, and returns whether boosts wait to be renewed. */
+  public boolean hearReadings(
+      LeaderAttempt flight, AttemptReport report, long grantSeq, double nowS) {
+    return boosts.hear(flight, report, grantSeq, nowS);
+  }
+
   public Receipts receipts() {
     return receipts;
   }
@@ -124,6 +134,7 @@ public final class Leases {
       flights.forEach(flight -> flight.lease.endsAtS += gapS);
     }
     seenAtS = nowS;
+    boosts.pass(nowS);
   }
 
   /** By when a lease that answers this request has surely run out. */
@@ -207,6 +218,8 @@ public final class Leases {
   /** Sets each link's limit, and returns the rates that all moves may add up to. */
   public LinkRates review(ToDoubleFunction<Hop> roomBytesPerS, double nowS) {
     window.review(nowS);
+    reroute |= overbooking.review(window.losesMuch(), nowS);
+    window.setOverbooked(overbooking.isOn());
     slowHosts.review(nowS);
     accounts.ageRoundTrips(nowS);
     for (LinkAccount account : accounts.links()) {
@@ -214,6 +227,7 @@ public final class Leases {
       if (room < HostRate.SHORT_SHARE * account.heldBytesPerS) {
         slowHosts.excuse(account);
       }
+      account.follow(overbooking);
       reroute |= account.review(room, window.marginS(), tuning, nowS);
     }
     return accounts.usable();
@@ -248,7 +262,9 @@ public final class Leases {
     if (nowS >= opensAtS && (reroute || nowS >= rerouteAtS)) {
       reroute = false;
       rerouteAtS = nowS + REROUTE_S;
-      untangler.untangle(flights, window);
+      if (!overbooking.isOn()) {
+        untangler.untangle(flights, window);
+      }
       router.route(flights, nowS);
       sizeAllowances(nowS);
     }
@@ -261,6 +277,8 @@ public final class Leases {
       lane.grantedBytesPerS = 0;
       lane.leasedSinceS = LeaderAttempt.NEVER;
       flight.lease.holdRate(lane, 0);
+      lane.exposure.dropBoosts();
+      flight.lease.holdBoost(lane);
     }
   }
 
@@ -278,7 +296,7 @@ public final class Leases {
         long top =
             Math.min(
                 flight.lease.gauges.getFirst().limitBytesPerS,
-                lane.account.least(link -> link.limitBytesPerS));
+                lane.account.least(link -> link.stretch * link.limitBytesPerS));
         // A new leader must hold all that is logged, so members that wait for a group get the
         // least.
         lane.foreseenAllowanceBytes =
@@ -332,6 +350,13 @@ public final class Leases {
       flights.removeIf(Leases::close);
     }
     return needsLog;
+  }
+
+  /**
+   * Follows {@link #grant}, and renews the boosts of overbooked links. Returns when it is next due.
+   */
+  public double boost(double nowS) {
+    return boosts.review(nowS);
   }
 
   private boolean grantAndCheck(double nowS) {
@@ -412,15 +437,14 @@ public final class Leases {
   }
 
   private boolean grantRate(LeaderAttempt flight, LaneLease lane, double nowS) {
-    long target = lane.targetBytesPerS + lane.trickleBytesPerS;
-    long next = lane.grantedAllowanceBytes > 0 ? target : 0;
+    long next = lane.grantedAllowanceBytes > 0 ? lane.baseBytesPerS() : 0;
     if (next > lane.grantedBytesPerS && flight.sender.leaseLeftS(nowS) <= 0) {
       next = lane.grantedBytesPerS;
     }
     long spare =
         Math.max(0, lane.account.least(link -> link.raisableBytesPerS(accounts.otherWay(link))));
     for (Gauge gauge : flight.lease.gauges) {
-      spare = Math.min(spare, gauge.spareBytesPerS());
+      spare = Math.min(spare, gauge.spareBytesPerS() + lane.peakBytesPerS() - lane.heldBytesPerS);
     }
     next = Math.clamp(lane.heldBytesPerS + spare, 0, next);
 

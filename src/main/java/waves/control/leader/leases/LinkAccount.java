@@ -2,6 +2,7 @@ package waves.control.leader.leases;
 
 import com.google.common.primitives.Longs;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 import waves.control.Tuning;
 import waves.site.Hop;
 
@@ -21,7 +22,7 @@ public final class LinkAccount extends Gauge {
   private static final double WANTED_PEAK_S = 4;
 
   /** What a burst has beyond the usual must fit in the room within this time, beside the rates. */
-  private static final double BURST_SPAN_S = 0.25;
+  static final double BURST_SPAN_S = 0.25;
 
   private static final double MOST_STRANDED_SHARE = 0.5;
   private static final double RESERVE_STEP = 0.0001;
@@ -55,8 +56,19 @@ public final class LinkAccount extends Gauge {
   /** What lanes that have lost their rate may still land, when a cut heals or a host wakes. */
   long strandedBytes;
 
-  /** What the moves' rates may add up to. */
+  /** What the moves' granted rates may add up to. */
   public long usableBytesPerS;
+
+  /** By how many times their targets may pass that. See {@link Overbooking}. */
+  int stretch = 1;
+
+  /** It is kept only while the link is overbooked. */
+  @Nullable LinkTimeline timeline;
+
+  /** Boosts may be in force, or in a second that has yet to end. */
+  private boolean isBoosted;
+
+  private double baseShare = 1;
 
   /** No rate is raised past this, while the counters that give the room have yet to be proved. */
   public long trialBytesPerS = Long.MAX_VALUE;
@@ -109,6 +121,13 @@ public final class LinkAccount extends Gauge {
     name = hop.link().name();
   }
 
+  /** Follows the state of overbooking, ahead of a {@link #review}. */
+  void follow(Overbooking overbooking) {
+    stretch = overbooking.isOn() ? Overbooking.STRETCH : 1;
+    isBoosted = overbooking.holdsRatesDown();
+    baseShare = isBoosted ? overbooking.baseShare() : 1;
+  }
+
   /** Works out the limits from the room and the allowances. Returns whether they changed. */
   boolean review(double roomBytesPerS, double marginS, Tuning tuning, double nowS) {
     count(nowS);
@@ -133,8 +152,10 @@ public final class LinkAccount extends Gauge {
     double room = roomBytesPerS * (1 - burstShare(marginS));
     long limit =
         Math.max(0, Math.min((long) (room - madeWayBytesPerS), ceilingBytesPerS - reserve));
+    long plainLimit = limit;
+    limit = isBoosted ? Math.min(limit, (long) (baseShare * boostedRoomBytesPerS())) : limit;
     overhangBytes =
-        Math.max(strandedBytes, (long) (spareBurstBytes + BURST_SPAN_S * (room - limit)));
+        Math.max(strandedBytes, (long) (spareBurstBytes + BURST_SPAN_S * (room - plainLimit)));
     boolean changed = limit != limitBytesPerS;
     limitBytesPerS = limit;
     diallingBytesPerS =
@@ -147,11 +168,76 @@ public final class LinkAccount extends Gauge {
     return changed;
   }
 
+  /** What the moves' targets may add up to. */
+  long routableBytesPerS() {
+    return stretch * usableBytesPerS;
+  }
+
+  /** What its lanes hold, with their boosts as far as the link can carry them. */
+  public double leasedBytesPerS() {
+    return Math.max(
+        (double) heldBytesPerS,
+        Math.min((double) (stretch * heldBytesPerS), boostedRoomBytesPerS()));
+  }
+
+  /** What it can carry in the long run, if every boost is used. */
+  double boostedRoomBytesPerS() {
+    return (double) Math.max(0, Math.min(reviewedRoomBytesPerS, ceilingBytesPerS));
+  }
+
+  void keepTimeline(boolean keeps, double nowS) {
+    timeline = keeps ? new LinkTimeline(boostedRoomBytesPerS(), nowS) : null;
+    if (timeline != null) {
+      timeline.landed((double) heldPeak.value(), nowS);
+    }
+  }
+
+  /** The most that the granted rates can come to add up to, while a boost of now still counts. */
+  double mostBaseBytesPerS() {
+    return Math.max(
+        Overbooking.MOST_FACTOR / Overbooking.STRETCH * boostedRoomBytesPerS(),
+        (double) (heldBytesPerS + fetchingBytesPerS));
+  }
+
+  private long mostBoostedAllowanceBytes() {
+    return (long) (Overbooking.MOST_ALLOWANCE_S * boostedRoomBytesPerS());
+  }
+
+  LinkTimeline.Limits timelineLimits() {
+    return new LinkTimeline.Limits(
+        boostedRoomBytesPerS(),
+        (double) reviewedRoomBytesPerS,
+        Tuning.MOST_BURST_S * Math.min(budgetBytesPerS, usualBudgetBytesPerS),
+        (double) Math.max(heldAllowanceBytes, mostBoostedAllowanceBytes()));
+  }
+
+  /** Whether its lanes could be boosted, and their allowances would be wide enough for that. */
+  boolean suitsBoosts(LinkAccount otherWay) {
+    return otherWay.routedBytesPerS == 0
+        && trialBytesPerS == Long.MAX_VALUE
+        && neededAllowanceBytes <= mostBoostedAllowanceBytes();
+  }
+
+  /**
+   * A timeline does not show replies, so none may come, and the other way must have room for ours.
+   */
+  boolean mayBoost(LinkAccount otherWay) {
+    return otherWay.heldBytesPerS == 0
+        && otherWay.freeBytesPerS() >= otherWay.repliesBytesPerS
+        && trialBytesPerS == Long.MAX_VALUE
+        && mostBaseBytesPerS() < boostedRoomBytesPerS();
+  }
+
   /**
    * By how much the rates may be raised now. They leave room for the replies to the other way's
    * lanes, and draw no more replies than those lanes have already made room for.
    */
   long raisableBytesPerS(LinkAccount otherWay) {
+    if (otherWay.isBoosted
+        && otherWay.routedBytesPerS + otherWay.heldBytesPerS > 0
+        && heldBytesPerS == 0) {
+      return 0;
+    }
     long mostBytesPerS = Math.min(limitBytesPerS, trialBytesPerS);
     if (otherWay.freeBytesPerS() < otherWay.repliesBytesPerS) {
       double share = (double) otherWay.freeBytesPerS() / otherWay.repliesBytesPerS;
@@ -223,6 +309,7 @@ public final class LinkAccount extends Gauge {
     long mostBytes =
         Math.min(budgetBytesPerS, ceilingBytesPerS)
             - Math.max(heldBytesPerS + fetchingBytesPerS, limitBytesPerS);
+    mostBytes = isBoosted ? Math.min(mostBytes, mostBoostedAllowanceBytes()) : mostBytes;
     long taken =
         heldAllowanceBytes + bytes <= mostBytes
             ? bytes

@@ -94,14 +94,14 @@ public final class MoveLease {
     for (LaneLease lane : lanes) {
       unfinished |=
           !lane.wanted
-              || lane.grantedBytesPerS != lane.targetBytesPerS + lane.trickleBytesPerS
+              || lane.grantedBytesPerS != lane.baseBytesPerS()
               || lane.grantedAllowanceBytes != lane.wantedAllowanceBytes;
     }
   }
 
   /** Counts what it holds against these limits from now on, in place of the last. */
   void countAgainst(List<Gauge> next) {
-    long heldBytesPerS = lanes.stream().mapToLong(lane -> lane.heldBytesPerS).sum();
+    long heldBytesPerS = lanes.stream().mapToLong(LaneLease::peakBytesPerS).sum();
     gauges.forEach(gauge -> gauge.heldBytesPerS -= heldBytesPerS);
     gauges.clear();
     gauges.addAll(next);
@@ -109,21 +109,42 @@ public final class MoveLease {
   }
 
   void holdRate(LaneLease lane, long bytesPerS) {
-    long change = bytesPerS - lane.heldBytesPerS;
-    lane.heldBytesPerS = bytesPerS;
     for (LinkAccount link : lane.account.links) {
-      link.heldBytesPerS += change;
+      link.heldBytesPerS += bytesPerS - lane.heldBytesPerS;
     }
+    hold(lane, bytesPerS, lane.heldBoostBytesPerS);
+  }
+
+  /** Holds the boosts that the lane's source may be using, and this one. */
+  void holdBoost(LaneLease lane, long bytesPerS) {
+    hold(lane, lane.heldBytesPerS, Math.max(bytesPerS, lane.exposure.boostBytesPerS()));
+  }
+
+  void holdBoost(LaneLease lane) {
+    holdBoost(lane, 0);
+  }
+
+  private void hold(LaneLease lane, long bytesPerS, long boostBytesPerS) {
+    long change = Math.max(bytesPerS, boostBytesPerS) - lane.peakBytesPerS();
+    lane.heldBytesPerS = bytesPerS;
+    lane.heldBoostBytesPerS = boostBytesPerS;
     for (Gauge gauge : gauges) {
       gauge.heldBytesPerS += change;
     }
+  }
+
+  /** Whether any of its lanes has a rate that a boost could raise, or still holds a boost. */
+  boolean hasBoosts() {
+    return lanes.stream()
+        .anyMatch(lane ->
+            lane.account.stretch() > 1 && lane.targetBytesPerS + lane.heldBoostBytesPerS > 0);
   }
 
   /** What its lanes have been granted and are to keep. */
   double bytesPerS() {
     long sum = 0;
     for (LaneLease lane : lanes) {
-      sum += Math.min(lane.grantedBytesPerS, lane.targetBytesPerS);
+      sum += lane.reachBytesPerS();
     }
     return (double) sum;
   }

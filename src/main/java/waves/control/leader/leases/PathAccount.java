@@ -54,6 +54,11 @@ public final class PathAccount {
     return least(link -> link.usableBytesPerS);
   }
 
+  /** By how many times its lanes' targets pass their granted rates. */
+  int stretch() {
+    return links.isEmpty() ? 1 : links.getFirst().stretch;
+  }
+
   long unroutedBytesPerS() {
     return shareBytesPerS - routedBytesPerS;
   }

@@ -32,7 +32,7 @@ final class PathShares {
     for (PathAccount path : paths) {
       path.shareBytesPerS = 0;
       for (LinkAccount link : path.links) {
-        link.unsharedBytesPerS = link.usableBytesPerS;
+        link.unsharedBytesPerS = link.routableBytesPerS();
         shared |= !crossed.add(link);
       }
     }

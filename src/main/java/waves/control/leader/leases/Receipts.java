@@ -89,7 +89,7 @@ public final class Receipts {
             .findAny()
             .orElse(Lane.getDefaultInstance());
     long bytesPerS = (long) Math.ceil(most.getBytesPerS());
-    lane.targetBytesPerS = Math.min(lane.targetBytesPerS, bytesPerS);
+    lane.targetBytesPerS = Math.min(lane.targetBytesPerS, lane.account.stretch() * bytesPerS);
     lane.grantedBytesPerS = Math.min(lane.grantedBytesPerS, bytesPerS);
     if (!report.getOwesRate()) {
       flight.lease.holdRate(lane, Math.min(lane.heldBytesPerS, bytesPerS));

@@ -25,6 +25,9 @@ final class Router {
   /** An idle lane gets no less than this share: it would never open, and hold up the stop. */
   private static final double CRUMB_SHARE = 0.001;
 
+  /** On overbooked links a lane may have this many times an even part of its move's rate. */
+  private static final double UNEVEN_SHARE = 1.2;
+
   /** A final copy keeps its rate for this long, which is enough for most, whatever a link has. */
   private static final double SPARED_S = 0.5;
 
@@ -63,7 +66,10 @@ final class Router {
       }
     }
     for (LeaderAttempt flight : flights) {
-      fillOpenLanes(flight, nowS);
+      fillOpenLanes(flight, evenBytesPerS(flight), nowS);
+    }
+    for (LeaderAttempt flight : flights) {
+      fillOpenLanes(flight, Long.MAX_VALUE, nowS);
     }
     for (LeaderAttempt flight : flights) {
       fillNewLanes(flight, nowS);
@@ -74,6 +80,18 @@ final class Router {
 
   private static boolean isFixed(LeaderAttempt flight) {
     return flight.streaming() && flight.stage() == Stage.SWITCHING;
+  }
+
+  /**
+   * The most that a move should have on one path. A stall then takes a little of each overbooked
+   * link, which the other lanes can make up for, and not much of one.
+   */
+  private static long evenBytesPerS(LeaderAttempt flight) {
+    List<PathAccount> paths = flight.lease.paths;
+    return paths.isEmpty() || paths.getFirst().stretch() == 1 || isFixed(flight)
+        ? Long.MAX_VALUE
+        : (long)
+            (UNEVEN_SHARE * flight.lease.wantedBytesPerS / Math.min(paths.size(), MOST_IDLE_LANES));
   }
 
   private static long shortfall(LeaderAttempt flight) {
@@ -100,6 +118,7 @@ final class Router {
       if (!flight.streaming() || (!isFixed(flight) && nowS < lane.avoidUntilS)) {
         lane.targetBytesPerS = 0;
       }
+      lane.targetBytesPerS = Math.min(lane.targetBytesPerS, evenBytesPerS(flight));
       lane.account.route(lane.targetBytesPerS);
     }
     for (long excess = -shortfall(flight); excess > 0; ) {
@@ -142,7 +161,7 @@ final class Router {
     return true;
   }
 
-  private static void fillOpenLanes(LeaderAttempt flight, double nowS) {
+  private static void fillOpenLanes(LeaderAttempt flight, long mostBytesPerS, double nowS) {
     for (long shortfall = shortfall(flight); shortfall > 0; ) {
       LaneLease best = null;
       for (LaneLease lane : flight.lease.lanes) {
@@ -151,6 +170,7 @@ final class Router {
         if (lane.wanted
             && !(crumb && lane.targetBytesPerS == 0)
             && nowS >= lane.avoidUntilS
+            && lane.targetBytesPerS < mostBytesPerS
             && spare > (best == null ? 0 : best.account.unroutedBytesPerS())) {
           best = lane;
         }
@@ -158,7 +178,10 @@ final class Router {
       if (best == null) {
         return;
       }
-      long more = Math.min(shortfall, best.account.unroutedBytesPerS());
+      long more =
+          Math.min(
+              Math.min(shortfall, mostBytesPerS - best.targetBytesPerS),
+              best.account.unroutedBytesPerS());
       add(best, more);
       shortfall -= more;
     }
@@ -250,7 +273,9 @@ final class Router {
       int atOnce = Math.min(lanes.size(), LinkAccount.DIALLING_LANES);
       long share = Math.min(trickle, path.least(link -> link.diallingBytesPerS) / atOnce);
       for (LaneLease lane : lanes) {
-        if (path.least(link -> link.limitBytesPerS - link.routedBytesPerS) >= share) {
+        if (path.least(
+                link -> link.routableBytesPerS() + link.diallingBytesPerS - link.routedBytesPerS)
+            >= share) {
           lane.trickleBytesPerS = share;
           path.route(share);
         }

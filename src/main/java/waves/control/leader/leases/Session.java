@@ -43,6 +43,7 @@ public final class Session {
   /** Between this leader and the host. */
   public final RoundTrip roundTrip = new RoundTrip();
 
+  public final Readings readings = new Readings();
   public AgentClock clock = new AgentClock();
   public boolean connected;
   public boolean joining;

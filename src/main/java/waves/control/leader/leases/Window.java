@@ -37,6 +37,11 @@ final class Window {
   /** After a trial that failed, no other is made for this long. */
   private static final double REST_S = 4;
 
+  private static final double POOR_SHARE = 0.96;
+
+  /** Cold agents fall short for a review or two, and a wider margin may yet mend that. */
+  private static final int POOR_REVIEWS = 3;
+
   /** The margin before a trial, and the share of the budget that the links carried with it. */
   private record Before(double marginS, double carriedShare) {}
 
@@ -49,22 +54,39 @@ final class Window {
   private @Nullable Before trial;
   private double restsUntilS = Session.LONG_AGO;
   private boolean widenedInVain;
+  private int poorReviews;
+  private boolean isOverbooked;
 
   Window(Tuning tuning) {
     this.tuning = tuning;
   }
 
   long allowanceBytes(long bytesPerS, double roundTripS) {
-    return marginBytes(bytesPerS) + (long) (bytesPerS * roundTripS);
+    return marginBytes(bytesPerS) + (isOverbooked ? 0 : (long) (bytesPerS * roundTripS));
   }
 
   double marginS() {
     return marginS;
   }
 
+  /** Whether the margin and what lanes forgo have together cost much, for several reviews. */
+  boolean losesMuch() {
+    return poorReviews >= POOR_REVIEWS;
+  }
+
+  /** While the links are overbooked the margin is fixed, and includes the round trip. */
+  void setOverbooked(boolean overbooked) {
+    if (overbooked != isOverbooked) {
+      isOverbooked = overbooked;
+      marginS = overbooked ? Overbooking.MARGIN_S : CHEAP_MARGIN_S;
+      poorReviews = 0;
+      trial = null;
+    }
+  }
+
   /** Whether a wider margin is impossible, or has been tried and did not help. */
   boolean isWidest() {
-    return marginS == WIDEST_MARGIN_S || widenedInVain;
+    return marginS == WIDEST_MARGIN_S || widenedInVain || isOverbooked;
   }
 
   long marginBytes(long bytesPerS) {
@@ -77,13 +99,16 @@ final class Window {
 
   /** A time through which a lane had one rate, and always more to send. */
   void watch(double spanS, long bytesPerS, double bytes) {
+    if (isOverbooked) {
+      return;
+    }
     watchedS += spanS;
     leasedBytes += spanS * bytesPerS;
     carriedBytes += bytes;
   }
 
   void review(double nowS) {
-    if (nowS < reviewAtS || watchedS < LEAST_EVIDENCE_S) {
+    if (isOverbooked || nowS < reviewAtS || watchedS < LEAST_EVIDENCE_S) {
       return;
     }
     marginS = nextMarginS(1 - carriedBytes / leasedBytes, nowS);
@@ -96,6 +121,7 @@ final class Window {
   private double nextMarginS(double forgone, double nowS) {
     double cost = Math.max(marginS, LinkAccount.burstShare(marginS)); // Of each second's budget.
     double carriedShare = (1 - cost) * (1 - forgone);
+    poorReviews = carriedShare < POOR_SHARE ? poorReviews + 1 : 0;
     Before before = trial;
     trial = null;
     if (before != null && carriedShare <= before.carriedShare) {

@@ -301,6 +301,7 @@ public final class LeaderAttempts {
       long grantSeq = report.getTerm() == term ? report.getGrantSeq() : 0;
       long progressSeq = part.getProgressTerm() == term ? part.getProgressGrantSeq() : 0;
       followUp |= leases.receipts().hear(flight, part, grantSeq, progressSeq, nowS);
+      followUp |= leases.hearReadings(flight, part, grantSeq, nowS);
     }
     if (part.getStep() == Step.DONE && !part.getUnsure() && !flight.sourceSettling) {
       flight.sourceSettling = true;

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import waves.control.Timing;
 import waves.control.leader.agents.LossWatch;
 import waves.control.leader.agents.WallClockCheck;
+import waves.control.leader.leases.LaneLease;
 import waves.control.leader.leases.LastCall;
 import waves.control.leader.leases.LeaderAttempt;
 import waves.control.leader.leases.Leases;
@@ -475,7 +476,7 @@ public final class Switchovers {
     return flight.lease.lanes.stream()
         .filter(lane ->
             lane.carriedBytes == 0 || 2 * lane.grantedAllowanceBytes < lane.wantedAllowanceBytes)
-        .mapToDouble(lane -> Math.min(lane.targetBytesPerS, lane.grantedBytesPerS))
+        .mapToDouble(LaneLease::reachBytesPerS)
         .sum();
   }
 
