@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -23,13 +24,13 @@ public final class AgentAuthority {
 
   private final String scheduler;
   private final X509Certificate own;
-  private final Signer signer;
+  private final PrivateKey key;
   private final String ownPem;
 
   private AgentAuthority(String scheduler, String pem) throws GeneralSecurityException {
     this.scheduler = scheduler;
     own = Pem.certificate(pem);
-    signer = new Signer(own, Pem.key(pem));
+    key = Pem.key(pem);
     ownPem = Pem.ofCertificate(own.getEncoded());
   }
 
@@ -63,11 +64,19 @@ public final class AgentAuthority {
    * @param admittedEpochMs when the host was let in. The certificate counts as issued then, so any
    *     later revocation covers it, even one that this scheduler has yet to hear of.
    */
-  public String certify(String host, PublicKey key, long admittedEpochMs, Instant now)
+  public String certify(String host, PublicKey hostKey, long admittedEpochMs, Instant now)
       throws IOException {
     Instant end = Collections.min(List.of(now.plus(LIFE), own.getNotAfter().toInstant()));
-    return signer.ofIdentity(
-            Identity.agent(host), Set.of(), key, Instant.ofEpochMilli(admittedEpochMs), end)
-        + ownPem;
+    Instant issued = Instant.ofEpochMilli(admittedEpochMs);
+    return signer().ofIdentity(Identity.agent(host), Set.of(), hostKey, issued, end) + ownPem;
+  }
+
+  /** Not made at the start, since its library's jars are signed, and slow to open. */
+  private Signer signer() throws IOException {
+    try {
+      return new Signer(own, key);
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot sign as the authority of " + scheduler, e);
+    }
   }
 }
