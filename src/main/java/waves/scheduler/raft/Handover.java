@@ -28,6 +28,9 @@ final class Handover {
    */
   private static final double FITTING_SHARE = 0.6;
 
+  /** Even an idle machine wakes a thread a little late, which must not be multiplied by much. */
+  private static final double MOST_MORE_WORK = 3;
+
   /** Agents that connect or leave are seen by each replica at a slightly different time. */
   private static final long SETTLING_MS = 1_000;
 
@@ -144,8 +147,14 @@ final class Handover {
 
   private static boolean starvesMore(Fitness one, Fitness other) {
     return one.getStarvedShare() >= STARVED_SHARE
-        && other.getStarvedShare() <= CLEARLY_LESS * one.getStarvedShare()
+        && starvedShareAtWorkOf(one, other) <= CLEARLY_LESS * one.getStarvedShare()
         && (other.getCores() == 0 || one.getUsedCores() <= FITTING_SHARE * other.getCores());
+  }
+
+  /** A replica that waits now and then while it has little to do would wait more in the lead. */
+  private static double starvedShareAtWorkOf(Fitness one, Fitness other) {
+    double moreWork = other.getUsedCores() > 0 ? one.getUsedCores() / other.getUsedCores() : 1;
+    return other.getStarvedShare() * Math.clamp(moreWork, 1, MOST_MORE_WORK);
   }
 
   private static boolean lacksManyAgents(Fitness one, Fitness other) {

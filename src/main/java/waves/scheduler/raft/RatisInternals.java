@@ -44,6 +44,7 @@ final class RatisInternals {
   private static final java.util.logging.Logger GRPC_LOG =
       java.util.logging.Logger.getLogger("org.apache.ratis.thirdparty.io.grpc");
 
+  private static final int MOST_EVENT_LOOPS = 8;
   private static final Pattern LOG_FILE = Pattern.compile("log_(?:inprogress_)?(\\d+)(?:-\\d+)?");
   private static final Method CHANGE_TO_CANDIDATE = changeToCandidate();
 
@@ -55,6 +56,10 @@ final class RatisInternals {
     // Netty tries TLS out on a dummy key, and stretches its password. Our own keys are not PKCS12.
     System.setProperty("keystore.pkcs12.keyPbeIterationCount", "1");
     System.setProperty("org.apache.ratis.thirdparty.io.netty.jfr.enabled", "false");
+    // Each holds three file descriptors, and by default there is one for each core.
+    System.setProperty(
+        "org.apache.ratis.thirdparty.io.netty.eventLoopThreads",
+        Integer.toString(Math.min(Runtime.getRuntime().availableProcessors(), MOST_EVENT_LOOPS)));
     GRPC_LOG.setLevel(Level.SEVERE);
   }
 

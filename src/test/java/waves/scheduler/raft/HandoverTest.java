@@ -79,6 +79,18 @@ class HandoverTest {
   }
 
   @Test
+  void onCrowdedMachinesALeaderStaysThoughAFollowerWithLessToDoWaitsLess() {
+    Host leading = STARVED.doing(ms -> new OwnWork(ms * 3 / 2, 0, 32));
+    Host crowded =
+        new Host(ms -> ms % 300 < 210, ALWAYS, 100).doing(ms -> new OwnWork(ms / 2, 0, 32));
+
+    assertThat(play(leading, crowded, true).atMs).isEqualTo(NEVER);
+    assertThat(play(leading, SOUND.doing(crowded.work), true).reason)
+        .startsWith("it waits for a CPU");
+    assertThat(play(STARVED, crowded, true).reason).startsWith("it waits for a CPU");
+  }
+
+  @Test
   void aLeaderStaysForAsLongAsItIsCatchingUpWithItsAgents() {
     assertThat(play(dialledOver(70_000, 18_000), dialledOver(7_000, 18_000), true).atMs)
         .isEqualTo(NEVER);
