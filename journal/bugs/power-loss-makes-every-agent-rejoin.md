@@ -1,6 +1,6 @@
 # A reboot of most schedulers stops a large hall for half a minute or more
 
-**Open.** Found by a model-run test of [the whole hall on separate machines](../runs/whole-hall.md#with-faults), with 990 agents and two cores for each scheduler.
+**Fixed in part.** Found by a model-run test of [the whole hall on separate machines](../runs/whole-hall.md#with-faults), with 990 agents and two cores for each scheduler.
 
 **What happens.** Each of eleven power losses on all five schedulers lasted 6 s, and left 40 to 58 s of the next minute's budget unused. Away from faults that run used only 70% of its budget,
 and against that rate a loss cost 31 to 57 s. At e34bb8d it cost 11 to 15 s.
@@ -12,6 +12,7 @@ of milliseconds, so it stops no guest and finishes no migration. The stopped gue
 
 The two runs had different machines, and a tenth of the later schedulers' time was stolen, so not all of the difference need be the era's.
 
-**Not tried.** An agent could start over on the connections that it has. An agent with no open attempt could keep its incarnation. Either changes the code that keeps a guest from running twice after a restore, and was not risked late.
+**Fix.** An agent starts over at once, on the connections that it has. A handshake costs a fraction of what it did, and a restarted leader no longer stays in the interpreter.
+[The journal of recovery](../recovery.md) has each step, and what is left. Every agent still joins anew, since a restored log may use its incarnation's number again.
 
-**Test.** None. It needs about a thousand agents and schedulers that are short of cores.
+**Tests.** `AgentTest.joinsANewEraOverTheConnectionThatItHas`, `AgentLinesTest.soDoesTheJoinOfAHostThatDialledWithAStoppedGuest` and `VerifiedChainsTest`. `bench/ten-times --recovery` times it.

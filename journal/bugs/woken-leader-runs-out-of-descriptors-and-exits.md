@@ -26,6 +26,8 @@ The API's 2,048 connections and the 1,000 dials of `SignsOfLife` were not counte
 - Callers that have shown no certificate hold at most half of the free places for each address, and an address whose handshakes keep failing gets 50 a second (`Strangers`).
 - Every mode of `bench/ten-times` fails as soon as a scheduler exits that it has not killed.
 
+The harness that takes a woken leader's descriptors away for 2 s ended b41f9d86 in 2 of 6 runs. The fix came through nine such freezes in one run.
+
 **Cost.** A closed connection's thread lives for one more pass of its poller.
 
 **What is left.** Ratis opens a new log segment itself, and stops if it cannot. Only a shortage from outside the process can now cause that.
