@@ -1,6 +1,6 @@
 # A scheduled drain that is started early keeps its old deadline, and is not called late
 
-**Open. Found by** a model-run test of b41f9d86 on real processes. Nothing has been built. Class names are those of that release.
+**Found by** a model-run test of b41f9d86 on real processes. Class names are those of that release.
 
 **Fault.** A drain has `--start +10h --within 5s`. The operator starts it now with `drain --resume`, as the cluster advises. It takes over 15 s, and is not late, because its deadline is still 10 hours off.
 It showed in 2 of 2 runs. The same drain without `--start` is called late.
@@ -9,6 +9,6 @@ It showed in 2 of 2 runs. The same drain without `--start` is called late.
 
 **Cause.** `DrainCommands.steer` clears the pauses on a resume, but leaves `clock.start_epoch_ms`, from which `HostDrains.deadlineEpochMs` counts.
 
-**Right.** Set the start to the time of the resume. `DrainCommands.requireSameStart` and the drain's report read the same field.
+**Fix.** A resume of a drain that awaits its start sets the start to that moment.
 
-**Test.** `checks/known/run answers/drain-started-early-keeps-its-old-deadline`, which is expected to fail.
+**Tests.** `RequestOutcomesTest.theDeadlineOfADrainThatIsStartedEarlyCountsFromThen`.

@@ -1,6 +1,6 @@
 # `waves hosts` calls a closed host `up`, with all its room free
 
-**Open. Found by** a model-run test of b41f9d86 on real processes. Nothing has been built. Class names are those of that release.
+**Found by** a model-run test of b41f9d86 on real processes. Class names are those of that release.
 
 **Fault.** An evacuation empties `a-1`, and is ended, so the host is closed. `waves hosts` lists it as `up`, and `hosts --state up` selects it. `waves move db --to a-1` is refused, as the host "may have lost its power".
 Nothing in the list or its JSON shows that the host takes no guests. It showed in 2 of 2 runs. After `cordon --undo`, both answers agree.
@@ -9,6 +9,6 @@ Nothing in the list or its JSON shows that the host takes no guests. It showed i
 
 **Cause.** `FleetLists.row` knows the drains, the open evacuation and the cordons, but not `EvacuationScopes.keptEmpty`.
 
-**Right.** Give a closed host one of those states, or one of its own. Hosts are also closed without any command, by `Fleet.keepHallShut`.
+**Fix.** A closed host is `draining`, as the manual says.
 
-**Test.** `checks/known/run answers/hosts-calls-a-closed-host-up`, which is expected to fail.
+**Tests.** `RequestOutcomesTest.aClosedHostIsNotListedAsUp`.

@@ -1,6 +1,6 @@
 # `drain --put-back` exits with 0, and says nothing, when it does not put back the guests of an evacuated host
 
-**Open. Found by** a model-run test of b41f9d86 on real processes. Nothing has been built. Class names are those of that release.
+**Found by** a model-run test of b41f9d86 on real processes. Class names are those of that release.
 
 **Fault.** `waves drain --host a-1 --put-back --when-empty PROGRAM` has moved `web` within its hall. While the program runs, an operator evacuates the rack of `a-1`.
 `web` rightly stays where it is. But the drain ends with no note, and exits with 0. It showed in 2 of 2 runs, and under the random load. Without the evacuation, `web` returns.
@@ -9,6 +9,6 @@
 
 **Cause.** For a closed host, `PutBacks.enrol` makes the whole hall the VM's target. The VM is in that hall already, so `targets` is empty, and `left += targets.size()` adds nothing. Only a VM that left the hall is counted.
 
-**Right.** Count every VM that is not on its own host. A group's mate whose own host is closed is not counted either.
+**Fix.** `PutBacks.enrol` counts each VM whose own host is closed, wherever it is and whether or not its group returns.
 
-**Test.** `checks/known/run answers/put-back-drain-exits-0-though-its-host-was-evacuated`, which is expected to fail.
+**Tests.** `RequestOutcomesTest.aPutBackSaysThatItLeftTheGuestOfAnEvacuatedHost`.

@@ -1,6 +1,6 @@
 # To schedule a hall's drain sends another drain's guests to the other hall at once
 
-**Open. Found by** a model-run test of b41f9d86 on real processes. Nothing has been built. Class names are those of that release.
+**Found by** a model-run test of b41f9d86 on real processes. Class names are those of that release.
 
 **Fault.** A rolling drain is patching hall A, and keeps its guests in that hall. An operator runs `waves drain --hall hall-a --to hall-b --start +10h`.
 From then on the rolling drain sends its guests to hall B. Seconds later all three guests run there, 10 hours before the start, and `waves drains` shows "scheduled; 3 moved".
@@ -11,6 +11,6 @@ and a drain that was open when an evacuation was scheduled "keeps its guests in 
 
 **Cause.** `HostDrains.halls` takes the targets of any drain for which `isEmptyingAHall` holds, though that drain awaits its start. The evacuation has `EvacuationScopes.openUntilStart` for this case, and a drain has nothing like it.
 
-**Right.** Keep an open drain's guests in their hall until the start, or refuse the scheduled drain, or hold the open one and say why. A paused drain of a hall is treated in the same way.
+**Fix.** A hall's drain lends other drains its targets only from its start. Its hosts take no guests before that, as the manual says, so a drain within that hall waits, and the answer to the command names it.
 
-**Test.** `checks/known/run answers/scheduled-hall-drain-sends-guests-across-early`, which is expected to fail.
+**Tests.** `RequestOutcomesTest.aScheduledDrainOfAHallSendsNoOtherDrainsGuestAcrossBeforeItsStart`.

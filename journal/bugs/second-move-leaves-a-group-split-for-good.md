@@ -1,6 +1,6 @@
 # A second `move --to` drops a stopped member's request, and its group stays split for good
 
-**Open. Found by** a model-run test of b41f9d86 on real processes. Nothing has been built. Class names are those of that release.
+**Found by** a model-run test of b41f9d86 on real processes. Class names are those of that release.
 
 **Fault.** `web` and `db` are one declared group, and `db` is off. `waves move web --to b-1` is accepted for both, and after 2 minutes `web` leaves alone.
 The operator then runs `waves move web --to b-2`, within the new hall. When `db` starts again, it should follow its group. It stays in hall A, and status says that "nothing is joining" the group.
@@ -11,7 +11,6 @@ No node has failed, and no command named `db` or called its move off. It showed 
 **Cause.** `TargetedMoves.move` names both requests `move-web`. `DrainCommands.isAtWork` counts only members that are present, so the first request passes for finished, and `DrainCommands.retire` ends `db`'s part in it.
 Nothing else makes `db` follow. `MovesBack.landed` records no `Crossing` for a move to a target, and the second move has overwritten `web`'s `drained_from`, so `MovesBack.rejoin` finds no member that is ahead.
 
-**Right.** A new request should not end an absent member's move just because it takes the same name, and a move to a target should count as a crossing, as a drain's does.
-`waves leave db` makes a member absent with no wait. `retire` is also called for a drain that reuses the name of a `--put-back` drain, and for `rebalance`.
+**Fix.** To take a name ends no request. The open one goes on as `NAME-ID`, and `DrainCommands.retire` is deleted.
 
-**Test.** `checks/known/run answers/second-move-leaves-a-group-split-for-good`, which is expected to fail.
+**Tests.** `RequestOutcomesTest.aStoppedMemberFollowsItsGroupThoughALaterMoveHasTakenTheName`.

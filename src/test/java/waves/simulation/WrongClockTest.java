@@ -11,6 +11,7 @@ import waves.control.proto.AskDrain;
 import waves.control.proto.Command;
 import waves.control.proto.Evacuate;
 import waves.control.proto.Inventory;
+import waves.control.proto.MoveVms;
 import waves.control.proto.Reply;
 import waves.world.Fault;
 import waves.world.World;
@@ -71,6 +72,26 @@ class WrongClockTest {
     Drill drill = withSchedulersAhead(Drill.hall(2), 45);
     Reply reply = evacuate(drill, Evacuate.newBuilder().setStartEpochMs(Scene.EPOCH_MS + 30_000));
     assertThat(reply.getResult()).isEqualTo(Reply.Result.REFUSED);
+  }
+
+  @Test
+  void norIsADrainsStart() {
+    Drill drill = withSchedulersAhead(Drill.hall(2), 45).pass(2);
+    drill.ask(Command.newBuilder().setSurvey(Inventories.encode(Drill.hall(2).site())));
+    var drain = AskDrain.newBuilder().addHosts("a0").setStartEpochMs(Scene.EPOCH_MS + 30_000);
+
+    assertThat(drill.ask(Command.newBuilder().setDrain(drain)).getMessage())
+        .contains("the leader's clock differs");
+  }
+
+  @Test
+  void norDoTheWindowsOfAMoveToATargetCountFromIt() {
+    Drill drill = withSchedulersAhead(WINDOWED, -27).pass(2);
+    drill.ask(Command.newBuilder().setSurvey(Inventories.encode(WINDOWED.site())));
+    var move = MoveVms.newBuilder().addVms(WINDOWED.site().vms().getFirst().name()).setTo("b");
+
+    assertThat(drill.ask(Command.newBuilder().setMove(move)).getMessage())
+        .contains("the leader's clock differs");
   }
 
   @Test

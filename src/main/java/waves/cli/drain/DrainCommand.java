@@ -187,7 +187,7 @@ final class DrainCommand extends SteeringCommand {
     }
     var follower = new Watch(spec.commandLine().getOut(), output.json);
     if (program == null) {
-      status = follower.follow(() -> DrainsCommand.frame(client.drain(drain)));
+      status = DrainsCommand.follow(follower, client, drain);
       warnOfChecks(client);
       return status;
     }

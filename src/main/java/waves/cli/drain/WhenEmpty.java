@@ -143,8 +143,8 @@ final class WhenEmpty implements AutoCloseable {
     List<DrainStatus> all = client.drains();
     DrainStatus drain =
         all.stream()
-            .filter(one ->
-                one.name().equals(first.name()) && one.askedEpochMs() == first.askedEpochMs())
+            .filter(
+                one -> one.name().equals(first.name()) && one.is(first.id(), first.askedEpochMs()))
             .findAny()
             .orElseThrow(this::lost);
     boolean busy = !started.isEmpty();

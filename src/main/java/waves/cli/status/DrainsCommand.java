@@ -2,6 +2,7 @@ package waves.cli.status;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -76,23 +77,34 @@ public final class DrainsCommand extends ClientCommand {
     command.output.oneLine = true;
     Ack ack = command.send(client);
     command.print(ack, out -> SteeringCommand.describe(ack, out));
-    String name =
-        !ack.accepted() || ack.vms() == 0
-            ? null
-            : client.drains().reversed().stream()
-                .filter(one ->
-                    one.askedEpochMs() == ack.epochMs()
-                        && ack.message().contains('"' + one.name() + '"'))
-                .map(DrainStatus::name)
-                .findFirst()
-                .orElse(null);
-    return name == null
+    return !ack.accepted() || ack.vms() == 0
         ? SteeringCommand.exitStatus(ack)
         : new Watch(command.spec.commandLine().getOut(), command.output.json)
-            .follow(() -> frame(client.drain(name)));
+            .follow(() -> frameOf(client, ack.request(), ack.epochMs()));
   }
 
-  public static Watch.Frame frame(DrainStatus drain) {
+  /** Follows the request that has this name now, whichever takes the name later. */
+  public static int follow(Watch watch, ApiClient client, String name)
+      throws IOException, InterruptedException {
+    DrainStatus first = client.drain(name);
+    return watch.follow(() -> frameOf(client, first.id(), first.askedEpochMs()));
+  }
+
+  private static Watch.Frame frameOf(ApiClient client, long id, long askedEpochMs)
+      throws IOException {
+    return frame(
+        client.drains().reversed().stream()
+            .filter(one -> one.is(id, askedEpochMs))
+            .findFirst()
+            .orElseThrow(() ->
+                new UncheckedIOException(
+                    new IOException(
+                        "The cluster no longer lists this request, so its outcome is not known."
+                            + " A later request has replaced it, or a restore has lost it."
+                            + " See `waves why VM`."))));
+  }
+
+  private static Watch.Frame frame(DrainStatus drain) {
     boolean over =
         drain.state() == DrainStatus.State.DONE || drain.state() == DrainStatus.State.ENDED;
     return frame(drain, over);

@@ -64,12 +64,10 @@ final class ReturnCommand extends SteeringCommand {
     if (status != Exit.OK || !watch) {
       return status;
     }
-    String name = undone;
-    return new Watch(spec.commandLine().getOut(), output.json)
-        .follow(() ->
-            name == null
-                ? StatusCommand.frame(client.status(), new AcceptUnknown())
-                : DrainsCommand.frame(client.drain(NamedRequests.returnOf(name))));
+    var follower = new Watch(spec.commandLine().getOut(), output.json);
+    return undone == null
+        ? follower.follow(() -> StatusCommand.frame(client.status(), new AcceptUnknown()))
+        : DrainsCommand.follow(follower, client, NamedRequests.returnOf(undone));
   }
 
   /** The drain whose VMs are to return, or null for the evacuation's. */

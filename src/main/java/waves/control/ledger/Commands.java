@@ -94,7 +94,8 @@ record Commands(Ledger ledger, AttemptEntries moves, HostEntries hosts, long epo
       boolean sameOptions =
           (!earlier.hasOptions() || earlier.getOptions() == Details.options(command))
               && (!earlier.hasMoreOptions()
-                  || earlier.getMoreOptions() == Details.moreOptions(command));
+                  || earlier.getMoreOptions() == Details.moreOptions(command))
+              && (!earlier.hasNamesStart() || earlier.getNamesStart() == namesStart(command));
       String taken =
           "the id %s was used for `%s`; give each command an id of its own"
               .formatted(earlier.getId(), earlier.getDetail());
@@ -158,9 +159,16 @@ record Commands(Ledger ledger, AttemptEntries moves, HostEntries hosts, long epo
       action.setOptions(Details.options(command));
       action.setMoreOptions(Details.moreOptions(command));
     }
+    if (command.hasDrain()) {
+      action.setNamesStart(namesStart(command));
+    }
     ledger.history().add(action.build());
 
     return action.getReply();
+  }
+
+  private static boolean namesStart(Command command) {
+    return command.getDrain().getStartEpochMs() != 0;
   }
 
   /** Files that put a drain's host in the hall that is being emptied do not open the hall to it. */

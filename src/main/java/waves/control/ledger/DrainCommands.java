@@ -83,7 +83,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
     if (NamedRequests.isEmptyingAHall(drain.build()) && drains().wholeHalls().isEmpty()) {
       ledger.history().drainUsage().clear();
     }
-    retire(drain.getName());
+    freeName(drain.getName());
     put(drain, "asked for");
     if (waits) {
       new EventEntries(ledger, epochMs)
@@ -96,6 +96,7 @@ record DrainCommands(Ledger ledger, long epochMs) {
     Reply.Builder reply =
         reply(asked.getName(), "sends its guests to hosts of " + String.join(" or ", halls));
     Commands.addNote(reply, drain.getPaused());
+    Commands.addNote(reply, waits ? heldUntilStart(drains().get(drain.getId())) : "");
     var further = new FurtherHalls(fleet);
     if (halls.stream().allMatch(further::has)) {
       further.endFetches(fleet.withMatesOn(hosts));
@@ -111,6 +112,19 @@ record DrainCommands(Ledger ledger, long epochMs) {
                       .formatted(vm.askedHall(), vm.name())));
     }
     return reply;
+  }
+
+  /** Names an open drain whose guests a scheduled one leaves no host in their hall, if any. */
+  private String heldUntilStart(Request scheduled) {
+    String hall = scheduled.getSubject().getHall();
+    return drains().open().stream()
+        .filter(other -> NamedRequests.emptiesAll(scheduled, hall) && other.getToHallsCount() == 0)
+        .filter(other -> NamedRequests.mayFill(other, hall, ledger.fleet().files()))
+        .findFirst()
+        .map(other ->
+            "no host of %s takes a guest meanwhile, so drain \"%s\" waits until then too"
+                .formatted(hall, other.getName()))
+        .orElse("");
   }
 
   /** The request for a new drain, with all its hosts waiting. It changes nothing. */
@@ -137,11 +151,17 @@ record DrainCommands(Ledger ledger, long epochMs) {
         || new DrainReturns(ledger, epochMs).members(request).stream().anyMatch(VmState::present);
   }
 
-  /** Ends the request of this name, if there is one, so that a new one can take its place. */
-  void retire(String name) {
+  /**
+   * Lets a new request take this name. One that is still open, as for a member that may be started
+   * again, goes on under another.
+   */
+  void freeName(String name) {
     if (drains().find(name) instanceof Request old && old.getEndedEpochMs() == 0) {
-      new DrainReturns(ledger, epochMs).members(old).forEach(new MovesBack(ledger)::end);
-      put(drains().get(old.getId()).toBuilder().clearLaterMoves(), "");
+      String other = name;
+      while (drains().find(other) != null) {
+        other += "-" + old.getId();
+      }
+      drains().put(old.toBuilder().setName(other).clearRuns().build());
     }
   }
 
@@ -425,6 +445,9 @@ record DrainCommands(Ledger ledger, long epochMs) {
       put(next.clearWaiting().clearOut().clearLaterMoves().addAllBack(drain.getOutList()), "");
     } else if (change.getResume()) {
       FailedChecks.accept(ledger, drain.getId());
+      if (DrainPauses.awaitsStart(drain)) {
+        next.getClockBuilder().setStartEpochMs(epochMs);
+      }
       put(ProgramRuns.vouchedFor(next).clearPaused().clearPauses(), "resumed");
     } else if (!change.getPause().isEmpty()) {
       pause(drain, DrainPauses.worded(change.getPause(), drain.getOutList()));

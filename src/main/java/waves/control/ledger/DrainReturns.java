@@ -37,7 +37,7 @@ record DrainReturns(Ledger ledger, Fleet fleet, long epochMs) {
         fleet
             .withMates(
                 fleet.all().stream()
-                    .filter(vm -> fleet.files().hasHostIn(hall, firstHost(vm, drain.getId())))
+                    .filter(vm -> tookOut(drain, vm))
                     .filter(vm -> firstHost(vm, brought).isEmpty())
                     .toList())
             .stream()
@@ -65,6 +65,14 @@ record DrainReturns(Ledger ledger, Fleet fleet, long epochMs) {
     open(name, drain, away);
     return reply(
         name, away.size(), "sends them back to their own hosts; follow it with `waves drains`");
+  }
+
+  /** Whether the drain itself took the VM out of its hall. Old records do not say where to. */
+  private boolean tookOut(Request drain, VmState vm) {
+    String hall = drain.getSubject().getHall();
+    return fleet.files().hasHostIn(hall, firstHost(vm, drain.getId()))
+        && Journeys.of(vm, drain.getId()) instanceof Journey journey
+        && !fleet.files().hasHostIn(hall, journey.getSwitchedTo());
   }
 
   private void requireReturnable(SteerDrain change, Request drain, List<VmState> away)

@@ -317,6 +317,11 @@ public final class Fleet {
     return requests;
   }
 
+  /** A copy of the hosts that an earlier evacuation has emptied, and that take no guests. */
+  public Set<String> keptEmpty() {
+    return Set.copyOf(scopes.keptEmpty());
+  }
+
   EvacuationScopes scopes() {
     return scopes;
   }

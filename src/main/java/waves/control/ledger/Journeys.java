@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import waves.control.ledger.rows.NamedRequests;
 import waves.control.ledger.rows.VmState;
 import waves.control.proto.Attempt;
 import waves.control.proto.Commit;
@@ -156,14 +158,38 @@ public final class Journeys {
     }
   }
 
-  /** Stores the journey, and drops the VM's part in the records that have been forgotten. */
+  /** The last of the VM's moves whose aim was to place it. A drain only clears hosts. */
+  static @Nullable Journey lastPlacing(Fleet fleet, VmState vm) {
+    NamedRequests named = fleet.hostDrains();
+    return vm.observed().getJourneysList().stream()
+        .filter(one ->
+            named.has(one.getRequest())
+                ? !named.get(one.getRequest()).hasSubject()
+                : !one.getByDrain())
+        .filter(one -> one.getSwitchedEpochMs() != 0)
+        .max(Comparator.comparingLong(Journey::getSwitchedEpochMs))
+        .orElse(null);
+  }
+
+  /**
+   * Stores the journey, and drops the VM's part in the records that have been forgotten, but for
+   * its {@link #lastPlacing}.
+   */
   private static void put(Fleet fleet, String vm, Journey journey) {
+    Journey placing = lastPlacing(fleet, fleet.get(vm));
     List<Journey> others =
         fleet.get(vm).observed().getJourneysList().stream()
             .filter(one -> one.getRequest() != journey.getRequest())
-            .filter(one -> one.getRequest() == UNNAMED || fleet.hostDrains().has(one.getRequest()))
+            .filter(one ->
+                one.getRequest() == UNNAMED
+                    || fleet.hostDrains().has(one.getRequest())
+                    || one.equals(placing))
             .toList();
-    fleet.observe(vm, row -> row.clearJourneys().addAllJourneys(others).addJourneys(journey));
+    long id = journey.getRequest();
+    Journey.Builder marked =
+        journey.toBuilder()
+            .setByDrain(fleet.hostDrains().has(id) && fleet.hostDrains().get(id).hasSubject());
+    fleet.observe(vm, row -> row.clearJourneys().addAllJourneys(others).addJourneys(marked));
   }
 
   /** Changes each of those journeys that the attempt is part of. */

@@ -192,7 +192,7 @@ record MovesBack(Ledger ledger, Fleet fleet) {
               List.of(vm.move().request()),
               named -> {
                 Journeys.giveUp(fleet, vm, named);
-                if (named.getPutBack() && vm.undoing()) {
+                if (named.getPutBack() && vm.move().isToLeave(vm.host())) {
                   named.setNotPutBack(named.getNotPutBack() + 1);
                 }
               });

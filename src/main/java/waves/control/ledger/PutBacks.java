@@ -65,13 +65,17 @@ record PutBacks(Ledger ledger, Fleet fleet, long epochMs) {
         continue;
       }
       Map<String, Target> targets = new LinkedHashMap<>();
+      Set<String> shutOut = new HashSet<>();
       for (VmState one : unit) {
-        Target target =
-            fleet.findHost(ownHost(one, drain)) instanceof Host own
-                    && own.hall().equals(home.hall())
-                    && !fleet.scopes().closes(own)
-                ? Target.of(own)
-                : Target.hall(home.hall());
+        Target target = Target.hall(home.hall());
+        if (fleet.findHost(ownHost(one, drain)) instanceof Host own
+            && own.hall().equals(home.hall())) {
+          if (!fleet.scopes().closes(own)) {
+            target = Target.of(own);
+          } else if (!own.name().equals(one.host().name())) {
+            shutOut.add(one.name());
+          }
+        }
         if (!target.contains(one.host())) {
           targets.put(one.name(), target);
         }
@@ -79,10 +83,11 @@ record PutBacks(Ledger ledger, Fleet fleet, long epochMs) {
       if (fleet.scopes().closes(home)
           || (!withGroup && MovesBack.sharedBy(fleet.withMates(List.of(vm))) != null)
           || unit.stream().anyMatch(one -> isWantedElsewhere(one, drain, home.hall()))) {
-        left += targets.size();
+        left += Sets.union(targets.keySet(), shutOut).size();
       } else {
         new TargetedMoves(ledger, epochMs).enrol(drain, targets);
         sent += targets.size();
+        left += shutOut.size();
       }
     }
     int staying = left;
@@ -148,13 +153,8 @@ record PutBacks(Ledger ledger, Fleet fleet, long epochMs) {
         Journeys.of(vm, drain.getId()) instanceof Journey own
             ? own.getStartedEpochMs()
             : drain.getClock().getAskedEpochMs();
-    boolean placedSince =
-        vm.observed().getJourneysList().stream()
-            .filter(one -> one.getSwitchedEpochMs() > leftMs)
-            .anyMatch(one ->
-                !fleet.hostDrains().has(one.getRequest())
-                    || !fleet.hostDrains().get(one.getRequest()).hasSubject());
-    return placedSince
+    return (Journeys.lastPlacing(fleet, vm) instanceof Journey placed
+            && placed.getSwitchedEpochMs() > leftMs)
         || vm.hasMove()
         || CancelledDrains.has(vm.request(), drain.getId())
         || (vm.first(RankedRequest.Kind.EVACUATION) instanceof RankedRequest night

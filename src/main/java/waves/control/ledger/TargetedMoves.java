@@ -78,14 +78,16 @@ record TargetedMoves(Ledger ledger, Fleet fleet, long epochMs) {
       name += "-" + (fleet.requests().lastId() + 1);
     }
     int highest = fleet.hostDrains().open().stream().mapToInt(Request::getPriority).max().orElse(0);
-    open(
-        Request.newBuilder()
-            .setKind(Request.Kind.MOVE_TO)
-            .setName(name)
-            .addToHalls(target.hall())
-            .setPriority(asked.getFirst() ? IntMath.saturatedAdd(highest, 1) : 0),
-        targets);
+    long id =
+        open(
+            Request.newBuilder()
+                .setKind(Request.Kind.MOVE_TO)
+                .setName(name)
+                .addToHalls(target.hall())
+                .setPriority(asked.getFirst() ? IntMath.saturatedAdd(highest, 1) : 0),
+            targets);
     return Reply.newBuilder()
+        .setRequest(id)
         .setVms(targets.size())
         .setMessage(
             "the move to %s is listed as \"%s\"; follow it with `waves drains`"
@@ -182,12 +184,13 @@ record TargetedMoves(Ledger ledger, Fleet fleet, long epochMs) {
                 Sets.union(targets.keySet(), later.stream().map(Relocation::getVm).collect(toSet()))
                     .size());
     if (!targets.isEmpty()) {
-      open(
-          Request.newBuilder()
-              .setKind(Request.Kind.REBALANCE)
-              .setName(Goal.REBALANCE)
-              .addAllLaterMoves(later),
-          targets);
+      reply.setRequest(
+          open(
+              Request.newBuilder()
+                  .setKind(Request.Kind.REBALANCE)
+                  .setName(Goal.REBALANCE)
+                  .addAllLaterMoves(later),
+              targets));
       reply.setMessage("the moves are listed as \"rebalance\"; follow them with `waves drains`");
     } else if (stale == 0) {
       reply.setMessage("no move would even out the load any further, so nothing moves");
@@ -284,8 +287,9 @@ record TargetedMoves(Ledger ledger, Fleet fleet, long epochMs) {
         && vm.goal() == null;
   }
 
-  private void open(Request.Builder asked, Map<String, Target> targets) {
-    new DrainCommands(ledger, epochMs).retire(asked.getName());
+  /** Returns the request's id. */
+  private long open(Request.Builder asked, Map<String, Target> targets) {
+    new DrainCommands(ledger, epochMs).freeName(asked.getName());
     asked.getClockBuilder().setAskedEpochMs(epochMs).setWindowsFromEpochMs(epochMs);
     Request request = asked.setId(fleet.requests().lastId() + 1).build();
     fleet.hostDrains().put(request);
@@ -293,6 +297,7 @@ record TargetedMoves(Ledger ledger, Fleet fleet, long epochMs) {
     enrol(request, targets);
     new EventEntries(ledger, epochMs)
         .ofDrain(EventRecord.Kind.DRAIN, request.getName(), "", "asked for");
+    return request.getId();
   }
 
   /** Makes these VMs, which have no move of their own, members of the request. */

@@ -11,6 +11,8 @@ import waves.control.proto.Reply;
  * @param doesNotFit it refuses a sound evacuation, which would block a VM or miss its deadline
  * @param notKnown it is such a refusal, but only because it is not known whether the hall fits
  * @param vms how many it applied to, group mates included
+ * @param request the id of the request with a name that a {@code move} or a {@code rebalance}
+ *     opened, or 0
  * @param continuing VMs that a cancel left going, because their group is split
  * @param changes what the command's files changed, in a few lines
  */
@@ -22,6 +24,7 @@ public record Ack(
     String message,
     int vms,
     long epochMs,
+    long request,
     List<String> continuing,
     List<String> changes) {
   /** Begins the logged reason of a refusal that is {@link #notKnown}, and so identifies it. */
@@ -41,6 +44,7 @@ public record Ack(
         reply.getMessage(),
         reply.getVms(),
         reply.getEpochMs(),
+        reply.getRequest(),
         List.copyOf(reply.getContinuingList()),
         List.copyOf(reply.getChangesList()));
   }

@@ -12,6 +12,8 @@ import waves.report.Notice;
  * One drain. All that {@code evacuate} or {@code return} asked for is the drain {@code evacuation},
  * and all that {@code move} did is {@code moves}. Those two list no hosts.
  *
+ * @param id tells it from other requests that have had its name. It is 0 for those two, and for the
+ *     moves back
  * @param reason why it is paused or blocked, or what it left undone when it ended
  * @param moved its switchovers that stand
  * @param left the VMs that it has yet to move
@@ -30,6 +32,7 @@ import waves.report.Notice;
  * @param hall the hall that it empties whole and at once, if it does
  */
 public record DrainStatus(
+    long id,
     String name,
     State state,
     @Nullable String reason,
@@ -53,6 +56,11 @@ public record DrainStatus(
 
   /** The reason of a drain that only the whole cluster's pause holds. */
   public static final String ALL_PAUSED = "all moves wait for `waves resume`";
+
+  /** Whether it is that request. A restored log may give an id again, but not at the same time. */
+  public boolean is(long request, long askedAtEpochMs) {
+    return id == request && askedEpochMs == askedAtEpochMs;
+  }
 
   /** Whether it is paused itself, and not only with all other moves. */
   public boolean hasOwnPause() {

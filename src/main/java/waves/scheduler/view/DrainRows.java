@@ -46,6 +46,9 @@ final class DrainRows {
   private final List<VmState> drained;
   private final ListMultimap<Long, VmState> wanted = ArrayListMultimap.create();
 
+  /** By request, the VMs that it names and has yet to land, though they may not run. */
+  private final ListMultimap<Long, VmState> members = ArrayListMultimap.create();
+
   DrainRows(StatusSnapshot.Facts facts, HostRows.Sheet sheet, List<VmState> drained) {
     this.drained = drained;
     this.facts = facts;
@@ -53,6 +56,11 @@ final class DrainRows {
     hosts = Maps.transformValues(sheet.places(), sheet.hosts()::get);
     guests = Maps.transformValues(sheet.places(), sheet.guests()::get);
     drained.forEach(vm -> vm.drains().forEach(id -> wanted.put(id, vm)));
+    for (VmState vm : drained) {
+      if (vm.first(RankedRequest.Kind.MOVE_BACK) instanceof RankedRequest own) {
+        members.put(own.drain(), vm);
+      }
+    }
   }
 
   DrainStatus row(Request drain) {
@@ -78,7 +86,7 @@ final class DrainRows {
     State state = State.RUNNING;
     if (drain.getEndedEpochMs() != 0) {
       state = State.ENDED;
-      reason = givenUp(drain);
+      reason = undone(drain);
     } else if (drain.getPausesCount() == 1 && DrainPauses.awaitsStart(drain)) {
       state = State.SCHEDULED;
       reason = drain.getPaused();
@@ -86,8 +94,9 @@ final class DrainRows {
       state = State.PAUSED;
       reason = drain.getPaused().isEmpty() ? DrainStatus.ALL_PAUSED : drain.getPaused();
     } else if (left == 0 && !rolls && empty == out.size()) {
-      state = State.DONE;
-      reason = givenUp(drain);
+      // A switchover that has yet to land may still be reverted.
+      state = members.get(drain.getId()).stream().anyMatch(VmState::present) ? state : State.DONE;
+      reason = undone(drain);
     } else if (reason != null && stuck.size() == vms.size() && !(rolls && empty > 0)) {
       state = State.BLOCKED;
     }
@@ -106,6 +115,7 @@ final class DrainRows {
                 .findFirst()
                 .orElse(rows.epochMs());
     return new DrainStatus(
+        drain.getId(),
         drain.getName(),
         state,
         reason,
@@ -155,15 +165,27 @@ final class DrainRows {
         Iterables.any(drain.getPausesList(), pause -> pause.getHost().equals(name)));
   }
 
-  private static @Nullable String givenUp(Request drain) {
+  /** What is missing from the aim of a request that has nothing left to move, or null. */
+  private @Nullable String undone(Request drain) {
+    List<String> undone = new ArrayList<>();
     if (!drain.hasSubject() && drain.getVmsGivenUp() > 0) {
-      return "it did not %s %s"
-          .formatted(
-              drain.getKind() == Request.Kind.RETURN ? "bring back" : "move",
-              ReportFigures.count(drain.getVmsGivenUp()));
+      undone.add(
+          "it did not %s %s"
+              .formatted(
+                  drain.getKind() == Request.Kind.RETURN ? "bring back" : "move",
+                  ReportFigures.count(drain.getVmsGivenUp())));
+    }
+    List<String> absent =
+        members.get(drain.getId()).stream()
+            .filter(vm -> !vm.present() && vm.move().isToLeave(vm.host()))
+            .map(VmState::name)
+            .toList();
+    if (!absent.isEmpty()) {
+      undone.add(
+          "it cannot move %s, unless started again: %s"
+              .formatted(ReportFigures.count(absent.size()), Notice.names(absent)));
     }
     int hosts = drain.getGivenUp() + (drain.getEndedEpochMs() == 0 ? drain.getDroppedCount() : 0);
-    List<String> undone = new ArrayList<>();
     if (hosts > 0) {
       undone.add("it did not empty %,d of its hosts".formatted(hosts));
     }
@@ -283,6 +305,7 @@ final class DrainRows {
         ? Stream.of()
         : Stream.of(
             new DrainStatus(
+                0,
                 Goal.MOVES_BACK,
                 rows.controls().paused() ? State.PAUSED : going,
                 stuck.isEmpty() ? null : words(rows.row(stuck.getFirst())),
@@ -362,6 +385,7 @@ final class DrainRows {
         leftS == null || !Double.isFinite(leftS) ? null : beginsMs + Math.round(leftS * 1e3);
     Long forecast = isNight ? status.finishEpochMs() : planned;
     return new DrainStatus(
+        0,
         name,
         left > 0 ? state : keepsHosts ? State.DONE : State.ENDED,
         tally.blocked.isEmpty()

@@ -48,16 +48,24 @@ public final class FleetLists {
   /** By name, each host less what a control plane reserves, and what strays take of it. */
   private final Map<String, Host> usable;
 
+  /** The hosts that an earlier evacuation has emptied, and that take no guests. */
+  private final Set<String> closed;
+
   /** The hosts that pass the filter's hall, rack, host and label. */
   private List<HostFacts> hosts;
 
-  FleetLists(StatusSnapshot.Facts facts, Map<String, Host> usable, FleetFilter filter) {
+  FleetLists(
+      StatusSnapshot.Facts facts,
+      Map<String, Host> usable,
+      Set<String> closed,
+      FleetFilter filter) {
     if (facts.site() == null) {
       throw new BadInput("The cluster has no inventory yet. Run: waves survey SITE");
     }
     this.facts = facts;
     this.filter = filter;
     this.usable = usable;
+    this.closed = closed;
     site = facts.site();
     hosts = facts.hosts();
     narrow("in hall", filter.hall(), (host, hall) -> host.hall().equals(hall));
@@ -123,7 +131,9 @@ public final class FleetLists {
       state = Service.OFF;
     } else if (!known.connected() || (known.listing() == null && !known.awaited())) {
       state = Service.SILENT;
-    } else if (facts.powerOff().drained().contains(host.name()) || isEvacuated(host)) {
+    } else if (facts.powerOff().drained().contains(host.name())
+        || isEvacuated(host)
+        || closed.contains(host.name())) {
       state = Service.DRAINING;
     } else {
       state = cordoned ? Service.CORDONED : Service.UP;

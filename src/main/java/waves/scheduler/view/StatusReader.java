@@ -98,7 +98,8 @@ public final class StatusReader {
   public Function<FleetFilter, FleetLists> fleet() {
     StatusSnapshot.Facts facts = facts(false);
     List<Host> usable = facts.hosts().stream().map(one -> ledger.usable(one.host())).toList();
-    return filter -> new FleetLists(facts, Maps.uniqueIndex(usable, Host::name), filter);
+    Set<String> closed = ledger.fleet().keptEmpty();
+    return filter -> new FleetLists(facts, Maps.uniqueIndex(usable, Host::name), closed, filter);
   }
 
   private StatusSnapshot.Facts facts(boolean closed) {

@@ -123,9 +123,7 @@ final class VmIndex {
     return involved.values().stream().map(Row::vm).toList();
   }
 
-  /**
-   * The VMs that a drain of hosts is to move, or that are to go back to where one took them from.
-   */
+  /** The VMs that a drain of hosts is to move, or that have a move of their own. */
   synchronized List<VmState> drained(VmTable latest) {
     follow(latest);
     return List.copyOf(drained.values());
@@ -222,7 +220,7 @@ final class VmIndex {
     byName.put(vm.name(), vm);
     involve(vm);
     drainsOf(vm).forEach(drain -> byDrain.put(drain, vm.name()));
-    if (!vm.drains().isEmpty() || vm.undoing()) {
+    if (!vm.drains().isEmpty() || vm.hasMove()) {
       drained.put(vm.id(), vm);
     }
     if (vm.present()) {

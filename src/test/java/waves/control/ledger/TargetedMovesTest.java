@@ -168,6 +168,13 @@ rebalance { moves { vm: 'lone' from_host: 'a1' to_host: 'a3' }
   }
 
   @Test
+  void aDrainWithNoStartIsNoRepeatOfOneThatHasOne() {
+    String later = "id: 'one' drain { hosts: 'a1' start_epoch_ms: %d }";
+    log.give(later.formatted(log.nowMs() + 36_000_000), later.formatted(log.nowMs() + 36_001_000));
+    assertRefused(log.send("id: 'one' drain { hosts: 'a1' }"), "was used for");
+  }
+
+  @Test
   void aLaterMoveDoesNotTakeTheRoomOfAnEarlierOne() {
     log = joined(with(SITE, vm("big", "a4", "", "").withMemory(10 * GIB)));
     log.give("move { vms: 'big' to: 'a3' }");

@@ -14,7 +14,6 @@ import waves.control.SchedulerEffects;
 import waves.control.ledger.Ledger;
 import waves.control.proto.Command;
 import waves.control.proto.Entry;
-import waves.control.proto.Evacuate;
 import waves.control.proto.TimeOfDay;
 import waves.control.proto.ToAgent;
 
@@ -116,17 +115,41 @@ public final class WallClockCheck {
     }
   }
 
+  /** It names every kind of command, so that a new one cannot be forgotten. */
   private boolean restsOnStamp(Command command) {
-    if (!command.hasEvacuate() && !command.hasDrain()) {
-      return command.getSetSchedule().getStartEpochMs() != 0;
-    }
-    Evacuate evacuate = command.getEvacuate();
-    if (evacuate.getStartEpochMs() != 0
-        || evacuate.getInventory().getVmsList().stream()
-            .anyMatch(vm -> vm.getNotBefore().hasAfterS() || vm.getNotAfter().hasAfterS())) {
-      return true;
-    }
-    // A command's inventory may be an edit, which keeps rows that it does not hold.
+    return switch (command.getBodyCase()) {
+      // Its inventory may be an edit, which keeps rows that it does not hold.
+      case EVACUATE ->
+          command.getEvacuate().getStartEpochMs() != 0
+              || command.getEvacuate().getInventory().getVmsList().stream()
+                  .anyMatch(vm -> vm.getNotBefore().hasAfterS() || vm.getNotAfter().hasAfterS())
+              || hasWindowsInSeconds();
+      case DRAIN -> command.getDrain().getStartEpochMs() != 0 || hasWindowsInSeconds();
+      case SET_SCHEDULE -> command.getSetSchedule().getStartEpochMs() != 0;
+      case MOVE -> !command.getMove().getTo().isEmpty() && hasWindowsInSeconds();
+      case STEER_DRAIN -> command.getSteerDrain().getSendBack() && hasWindowsInSeconds();
+      case SURVEY,
+          CANCEL,
+          SET_PAUSED,
+          SET_BUDGET,
+          ALLOW_STAGING,
+          CORDON,
+          EXCLUDE,
+          SET_VM_LIMITS,
+          RESOLVE_HOST_OFF,
+          RESOLVE_VM,
+          REVOKE,
+          RESOLVE_GONE,
+          SET_PREPARING,
+          DELETE_SET_ASIDE,
+          LEAVE,
+          REBALANCE,
+          BODY_NOT_SET ->
+          false;
+    };
+  }
+
+  private boolean hasWindowsInSeconds() {
     return ledger.fleet().files().hasWindowsInSeconds();
   }
 

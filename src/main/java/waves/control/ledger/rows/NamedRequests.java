@@ -227,6 +227,7 @@ public final class NamedRequests {
     Stream<List<String>> others =
         candidates
             .filter(other -> isEmptyingAHall(other) && emptiesAll(other, hall))
+            .filter(other -> !DrainPauses.awaitsStart(other))
             .map(other -> other.getToHallsList());
     return Stream.concat(
             Stream.of(drain.getToHallsList(), evacuation.waysOutOf(hall, drain.getId())), others)
