@@ -21,6 +21,17 @@ final class LaneClock {
     return Double.isFinite(aheadS) ? 1 / Timing.MOST_PACE : 1;
   }
 
+  /** Whether the destination states its time. */
+  boolean isChecked() {
+    return Double.isFinite(aheadS);
+  }
+
+  /** So much more of the time that has just passed counts only if an ack confirms it. */
+  void doubt(double seconds) {
+    behindS += seconds;
+    doubtedS += seconds;
+  }
+
   /** The lane's time, at this time of the source's. */
   double timeS(double nowS) {
     return nowS - behindS - newlyDoubtedS(nowS);

@@ -1,65 +1,79 @@
 package waves.agent.stream;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 
 /**
- * The moments of the last second at which a lane had more tokens than its allowance holds. A second
- * that starts at such a moment contains the bytes that make up for it, and not the gap. So when
- * that second ends, the lane must again be as far behind its leases as it was then.
+ * How far a lane has lagged behind its leases, at each phase of a quarter of a second. A span that
+ * starts when the lane lags contains the bytes that make up for the lag, and not the gap. So the
+ * lane must lag as far again when that span ends. It does so for every whole number of quarters,
+ * which covers both the budget's second and the spans over which a link's room is counted.
  */
 final class LaneStalls {
-  /** The span over which a budget is counted. */
-  private static final double WINDOW_S = 1;
+  static final double PERIOD_S = 0.25;
 
-  /** The link's second may be this much longer than the agent's. */
-  private static final double CLOCK_ERROR_S = 0.005;
+  private static final int SLOTS = 125;
+  private static final double SLOT_S = PERIOD_S / SLOTS;
 
-  /** Moments this close count as one, which keeps the list short. */
-  private static final double GRAIN_S = 0.02;
+  /** The most that the lane has lagged in each slot of an earlier period. */
+  private final double[] behindBytes = new double[SLOTS];
 
-  private record Stall(double fromS, double toS, double behindBytes, double bytesPerS) {}
+  private double highestBytes;
 
-  private final List<Stall> stalls = new ArrayList<>();
+  /** The slot that is being noted. It binds only the later periods. */
+  private long openSlot;
+
+  private double openBytes;
 
   /**
-   * Notes a moment.
+   * Notes the time since the last note, in which the lag grew at the lane's rate.
    *
-   * @param behindBytes what the leases had given, less what had arrived and the allowance
+   * @param nowBytes what the leases have given, less what has arrived and the allowance
    */
-  void note(double behindBytes, double bytesPerS, double nowS) {
-    var stall = new Stall(nowS, nowS, behindBytes, bytesPerS);
-    if (!stalls.isEmpty() && nowS - stalls.getLast().fromS < GRAIN_S) {
-      Stall last = stalls.removeLast();
-      double slowest = Math.min(last.bytesPerS, bytesPerS);
-      stall = new Stall(last.fromS, nowS, Math.max(last.behindBytes, behindBytes), slowest);
+  void note(double nowBytes, double bytesPerS, double nowS) {
+    long slot = slot(nowS);
+    if (slot > openSlot) {
+      raise(openSlot, openBytes);
+      for (long past = Math.max(openSlot, slot - SLOTS); past < slot; past++) {
+        raise(past, nowBytes - bytesPerS * (nowS - (past + 1) * SLOT_S));
+      }
+      openSlot = slot;
+      openBytes = 0;
     }
-    stalls.add(stall);
+    openBytes = Math.max(openBytes, nowBytes);
+  }
+
+  private void raise(long slot, double bytes) {
+    int place = Math.floorMod(slot, SLOTS);
+    behindBytes[place] = Math.max(behindBytes[place], bytes);
+    highestBytes = Math.max(highestBytes, bytes);
   }
 
   /**
    * How much of what its leases have given the lane must leave unspent now.
    *
-   * @param sureUntilS until when it can count on its rate, to fall behind again
+   * @param sureForS for how long it can count on its rate, to fall behind again
    */
-  double leastBehindBytes(double sureUntilS, double nowS) {
-    while (!stalls.isEmpty() && nowS > stalls.getFirst().toS + WINDOW_S + CLOCK_ERROR_S) {
-      stalls.removeFirst();
-    }
-    double least = 0;
-    for (Stall stall : stalls) {
-      double leftS = Math.min(stall.fromS + WINDOW_S - CLOCK_ERROR_S, sureUntilS) - nowS;
-      least = Math.max(least, stall.behindBytes - stall.bytesPerS * Math.max(0, leftS));
+  double leastBehindBytes(double bytesPerS, double sureForS, double nowS) {
+    double sureBytes = bytesPerS * Math.clamp(sureForS, 0, PERIOD_S - SLOT_S);
+    double least = Math.max(0, Math.max(highestBytes, openBytes) - sureBytes);
+    long first = slot(nowS);
+    for (long slot = first; slot < first + SLOTS && sureBytes > 0; slot++) {
+      double gainedBytes = bytesPerS * Math.max(0, slot * SLOT_S - nowS);
+      if (gainedBytes >= sureBytes || highestBytes - gainedBytes <= least) {
+        break;
+      }
+      least = Math.max(least, behindBytes[Math.floorMod(slot, SLOTS)] - gainedBytes);
     }
     return least;
   }
 
-  void slowTo(double bytesPerS) {
-    stalls.replaceAll(stall ->
-        new Stall(stall.fromS, stall.toS, stall.behindBytes, Math.min(stall.bytesPerS, bytesPerS)));
+  private static long slot(double timeS) {
+    return (long) Math.floor(timeS / SLOT_S);
   }
 
   void clear() {
-    stalls.clear();
+    Arrays.fill(behindBytes, 0);
+    highestBytes = 0;
+    openBytes = 0;
   }
 }

@@ -1,7 +1,5 @@
 package waves.agent.stream;
 
-import static waves.control.Tuning.MOST_BURST_S;
-
 import waves.control.RoundTrip;
 
 /**
@@ -16,7 +14,10 @@ import waves.control.RoundTrip;
  */
 final class Pacer {
 
-  /** A longer gap may be a leap of the clock, so it is not made up for and pays nothing back. */
+  /** The longest stall that a lane makes up for. */
+  static final double DEPTH_S = 0.12;
+
+  /** A longer gap may be a leap of the clock, so it counts only once the destination confirms it. */
   private static final double LONGEST_TRUSTED_GAP_S = 0.02;
 
   /** How soon a lane that is falling behind again asks whether it may go on. */
@@ -61,7 +62,6 @@ final class Pacer {
             && next.allowanceBytes() == lease.allowanceBytes();
     fill(nowS);
     if (next.bytesPerS() < lease.bytesPerS() || next.untilS() < lease.untilS()) {
-      stalls.slowTo(next.bytesPerS());
       if (spareBytes(next) < 0) {
         fallBehind(nowS);
       }
@@ -83,11 +83,12 @@ final class Pacer {
     }
   }
 
-  /** What the stalls let it spend, if it counts on a lease for no longer than a burst. */
+  /** What the stalls let it spend, if it counts on this lease. */
   private double spareBytes(Lease counted) {
-    double sureForS = Math.min(counted.untilS() - filledAtS, MOST_BURST_S);
-    double timeS = clock.timeS(filledAtS);
-    return unspentBytes() - stalls.leastBehindBytes(timeS + sureForS, timeS);
+    double sureForS =
+        counted.untilS() > filledAtS ? clock.sureShare() * (counted.untilS() - filledAtS) : 0;
+    return unspentBytes()
+        - stalls.leastBehindBytes(counted.bytesPerS(), sureForS, clock.timeS(filledAtS));
   }
 
   private double sureBytesPerS() {
@@ -126,7 +127,7 @@ final class Pacer {
 
   /** Whether it has saved up more tokens than a lane that keeps up with its lease ever does. */
   boolean isBehind() {
-    return tokens > BEHIND_S * lease.bytesPerS();
+    return Math.min(tokens, spareBytes(lease)) > BEHIND_S * lease.bytesPerS();
   }
 
   /** What may be spent now. */
@@ -194,7 +195,7 @@ final class Pacer {
     double bytesPerS = doubtedS > 0 ? Math.min(withheldBytes / doubtedS, lease.bytesPerS()) : 0;
     double confirmedS = clock.confirm(destinationS, tookS, nowS);
     withheldBytes = bytesPerS * clock.doubtedS(nowS);
-    gain(live(nowS) ? bytesPerS * confirmedS : 0, confirmedS <= LONGEST_TRUSTED_GAP_S, nowS);
+    gain(live(nowS) ? bytesPerS * confirmedS : 0, true, nowS);
   }
 
   /** This much more of what was spent has arrived, or never will. */
@@ -222,15 +223,20 @@ final class Pacer {
   }
 
   private void fill(double nowS) {
-    boolean trusted = nowS - filledAtS <= LONGEST_TRUSTED_GAP_S;
+    double gapS = nowS - filledAtS;
+    boolean trusted = gapS <= LONGEST_TRUSTED_GAP_S || (clock.isChecked() && live(nowS));
+    double sureShare = clock.sureShare();
     if (!trusted) {
       fallBehind(nowS);
+    } else if (gapS > LONGEST_TRUSTED_GAP_S && lease.bytesPerS() > 0) {
+      sureShare = Math.min(sureShare, marginBytes() / lease.bytesPerS() / gapS);
+      clock.doubt((clock.sureShare() - sureShare) * gapS);
     }
     double liveS = Math.min(nowS, lease.untilS()) - filledAtS;
     double leasedBytes = liveS > 0 ? liveS * lease.bytesPerS() : 0;
-    withheldBytes += (1 - clock.sureShare()) * leasedBytes;
+    withheldBytes += (1 - sureShare) * leasedBytes;
     filledAtS = Math.max(filledAtS, nowS);
-    gain(clock.sureShare() * leasedBytes, trusted, nowS);
+    gain(sureShare * leasedBytes, trusted, nowS);
   }
 
   private void gain(double bytes, boolean trusted, double nowS) {
@@ -241,7 +247,7 @@ final class Pacer {
     tokens -= repaidBytes;
     spentBytes += repaidBytes;
     settledBytes += repaidBytes;
-    double burstBytes = trusted && live(nowS) ? MOST_BURST_S * lease.bytesPerS() : 0;
+    double burstBytes = trusted && live(nowS) ? DEPTH_S * lease.bytesPerS() : 0;
     double lateBytes = unansweredBytes() - travellingBytes();
     double marginBytes = marginBytes();
     double keptBytes =
@@ -249,8 +255,7 @@ final class Pacer {
     forgoneForAnswersBytes +=
         !hungry && lateBytes > LATE_SHARE * marginBytes ? tokens - keptBytes : 0;
     tokens = keptBytes;
-    if (tokens > headroom()) {
-      stalls.note(unspentBytes() - headroom(), lease.bytesPerS(), clock.timeS(nowS));
-    }
+    stalls.note(
+        tokens > headroom() ? unspentBytes() - headroom() : 0, lease.bytesPerS(), clock.timeS(nowS));
   }
 }

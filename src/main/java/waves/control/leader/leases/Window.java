@@ -24,6 +24,9 @@ final class Window {
 
   private static final double WIDEST_MARGIN_S = 0.05;
 
+  /** Lanes make up for their stalls, so a wider margin than this gains less than it costs. */
+  private static final double CATCHING_UP_MARGIN_S = 0.012;
+
   private static final double GROWTH = 1.3;
 
   /** Where lanes forgo this many times what a cheap margin costs, it doubles. */
@@ -86,7 +89,7 @@ final class Window {
     if (nowS < reviewAtS || watchedS < LEAST_EVIDENCE_S) {
       return;
     }
-    marginS = nextMarginS(1 - carriedBytes / leasedBytes, nowS);
+    marginS = Math.min(nextMarginS(1 - carriedBytes / leasedBytes, nowS), CATCHING_UP_MARGIN_S);
     reviewAtS = nowS + REVIEW_S;
     watchedS = 0;
     leasedBytes = 0;
