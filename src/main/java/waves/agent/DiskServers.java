@@ -114,11 +114,19 @@ final class DiskServers {
             found.values().stream().flatMap(each -> each.servers.stream()).collect(toSet())));
   }
 
-  synchronized List<Guest> addTo(List<Guest> guests, Set<String> moving) {
-    disks.keySet().retainAll(guests.stream().map(Guest::getVm).toList());
-    guests.forEach(guest -> readDisks(guest, moving.contains(guest.getVm())));
+  /**
+   * @param remembered by name, what the shut-off guests whose hypervisor watches them for changes
+   *     have open
+   */
+  synchronized List<Guest> addTo(
+      List<Guest> guests, Set<String> moving, Map<String, HostStorage.Opened> remembered) {
+    disks.keySet().retainAll(guests.stream().map(Guest::getVm).collect(toSet()));
+    remembered.forEach((vm, opened) -> disks.put(vm, itemsOf(opened)));
+    List<Guest> asked =
+        guests.stream().filter(one -> !remembered.containsKey(one.getVm())).toList();
+    asked.forEach(guest -> readDisks(guest, moving.contains(guest.getVm())));
     Set<String> whole =
-        guests.stream()
+        asked.stream()
             .filter(guest ->
                 guest.getState() == GuestState.RUNNING || guest.getState() == GuestState.PAUSED)
             .map(Guest::getVm)
@@ -184,16 +192,18 @@ final class DiskServers {
 
   private Optional<List<Item>> ask(String vm) {
     try {
-      HostStorage.Opened all = storage.opened(vm);
-      return Optional.of(
-          Stream.concat(
-                  all.disks().stream().map(disk -> new Item(disk, !disk.readOnly())),
-                  all.files().stream().map(path -> new Item(Disk.file(path, false), false)))
-              .toList());
+      return Optional.of(itemsOf(storage.opened(vm)));
     } catch (IOException e) {
       LOG.debug("cannot list the disks vm={}", vm, e);
       return Optional.empty();
     }
+  }
+
+  private static List<Item> itemsOf(HostStorage.Opened all) {
+    return Stream.concat(
+            all.disks().stream().map(disk -> new Item(disk, !disk.readOnly())),
+            all.files().stream().map(path -> new Item(Disk.file(path, false), false)))
+        .toList();
   }
 
   /** A virtual thread that waits for a dead mount would hold up all others. */

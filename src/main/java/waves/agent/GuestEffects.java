@@ -3,12 +3,17 @@ package waves.agent;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +35,8 @@ import waves.agent.hypervisor.HostStorage;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.NetworkCard;
 import waves.agent.hypervisor.Recovery;
+import waves.agent.hypervisor.RememberedDefinitions;
+import waves.agent.hypervisor.RememberedDefinitions.Examination;
 import waves.agent.hypervisor.ResumeRefusedException;
 import waves.agent.hypervisor.ShutOffGuests;
 import waves.agent.storage.Machine;
@@ -59,6 +66,8 @@ final class GuestEffects {
   private final HostForwards forwards =
       new HostForwards(volumes::ownServers, Ticker.systemTicker());
   private final Map<String, List<GuestDisk>> movableDisks = new ConcurrentHashMap<>();
+  private final ShutOffDisks shutOffDisks = new ShutOffDisks(this::measureDisks);
+  private final Optional<RememberedDefinitions> definitions;
   private final FitQuestions fitQuestions;
   private final DiskWriteMeter diskWrites = new DiskWriteMeter(Ticker.systemTicker());
   private final CommandQueues commands;
@@ -83,6 +92,9 @@ final class GuestEffects {
     this.autostarts = autostarts;
     this.machinery = machinery;
     this.hypervisor = machinery.hypervisor();
+    this.definitions =
+        ShutOffGuests.moverOf(hypervisor)
+            .flatMap(mover -> mover.capability(RememberedDefinitions.class));
     this.diskServers =
         hypervisor
             .capability(HostStorage.class)
@@ -111,9 +123,12 @@ final class GuestEffects {
   private void list(Set<String> moving) {
     commands.aside(
         () -> {
-          List<Guest> seen = look();
-          List<Guest> guests = diskServers == null ? seen : withStorage(diskServers, seen, moving);
-          movableDisks.keySet().retainAll(seen.stream().map(Guest::getVm).toList());
+          Map<String, Guest> byName = GuestListing.of(hypervisor, this::withAddresses);
+          Map<String, Examination> examined = examinationsOf(byName.values());
+          List<Guest> seen = withDisks(byName.values(), examined);
+          List<Guest> guests =
+              diskServers == null ? seen : withStorage(diskServers, seen, moving, examined);
+          movableDisks.keySet().retainAll(byName.keySet());
           diskWrites.retain(movableDisks.keySet());
           Listing facts = hostFacts(guests);
           loop.post((core, nowS) -> core.listed(guests, facts, nowS));
@@ -124,15 +139,55 @@ final class GuestEffects {
         });
   }
 
-  private List<Guest> look() throws IOException {
-    Map<String, Guest> byName = GuestListing.of(hypervisor, this::withAddresses);
-    return byName.values().stream().map(this::withDisks).toList();
+  /** By name, for those that are shut off and that the hypervisor remembers. */
+  private Map<String, Examination> examinationsOf(Collection<Guest> guests) {
+    Map<String, Examination> found = new LinkedHashMap<>();
+    for (Guest guest : Iterables.filter(guests, Guest::getShutOff)) {
+      definitions
+          .flatMap(all -> all.examinationOf(guest.getVm()))
+          .ifPresent(examination -> found.put(guest.getVm(), examination));
+    }
+    return found;
+  }
+
+  private List<Guest> withDisks(Collection<Guest> guests, Map<String, Examination> examined) {
+    shutOffDisks.renew(examined, !examined.isEmpty() && poolsHaveNews());
+    return guests.stream()
+        .map(guest ->
+            examined.get(guest.getVm()) instanceof Examination examination
+                ? withMeasuredDisks(guest, examination)
+                : withDisks(guest))
+        .toList();
+  }
+
+  private Guest withMeasuredDisks(Guest guest, Examination examination) {
+    if (!(shutOffDisks.of(guest.getVm(), examination).orElse(null)
+        instanceof List<GuestDisk> disks)) {
+      return guest.toBuilder().setDisksUnknown(true).build();
+    }
+    movableDisks.put(guest.getVm(), disks);
+    return guest.toBuilder().addAllDisks(disks).build();
+  }
+
+  private List<GuestDisk> measureDisks(String vm) throws IOException {
+    return hypervisor.capability(DiskMoves.class).orElse(null) instanceof DiskMoves moves
+        ? moves.movableDisks(vm)
+        : List.of();
+  }
+
+  private boolean poolsHaveNews() {
+    return hypervisor.capability(DiskMoves.class).filter(DiskMoves::hasNews).isPresent();
   }
 
   /** No move waits for the look at the host's own servers. */
-  private List<Guest> withStorage(DiskServers servers, List<Guest> seen, Set<String> moving) {
+  private List<Guest> withStorage(
+      DiskServers servers,
+      List<Guest> seen,
+      Set<String> moving,
+      Map<String, Examination> examined) {
     CompletableFuture<?> look = forwards.look();
-    List<Guest> guests = servers.addTo(seen, moving);
+    List<Guest> guests =
+        servers.addTo(seen, moving, Maps.transformValues(examined, Examination::opened));
     if (moving.isEmpty()) {
       look.join();
     }
@@ -150,7 +205,9 @@ final class GuestEffects {
     commands.aside(
         () -> {
           if (servers.isOutdated(moving)
-              || hypervisor.capability(DiskMoves.class).filter(DiskMoves::hasNews).isPresent()
+              || poolsHaveNews()
+              || shutOffDisks.hasNews()
+              || (definitions.isPresent() && definitions.get().haveChanged())
               || forwards.isOutdated()
               || !shutOffNames().equals(listedShutOff)
               || !ceph.machines().equals(listedCephMachines)

@@ -71,24 +71,25 @@ final class DiskServersTest implements HostStorage {
     plugged.add(new Disk("rbd", List.of("10.0.0.7"), "vms/web", "", false));
     var servers = servers(disk -> Set.copyOf(disk.servers()));
     List<Guest> web = List.of(guest("web", GuestState.RUNNING));
-    await().until(() -> !servers.addTo(web, Set.of()).getFirst().getDiskServersUnknown());
+    await().until(() -> !servers.addTo(web, Set.of(), Map.of()).getFirst().getDiskServersUnknown());
 
     osds.add("10.0.0.9");
     servers.renewCephMaps();
-    assertThat(servers.addTo(web, Set.of()).getFirst().getDiskServersList())
+    assertThat(servers.addTo(web, Set.of(), Map.of()).getFirst().getDiskServersList())
         .containsExactly("10.0.0.7", "ceph-f1");
     assertThat(ceph.machines()).extracting(machine -> machine.getTo()).contains("10.0.0.9");
 
     osds.clear();
     servers.renewCephMaps();
-    assertThat(servers.addTo(web, Set.of()).getFirst().getStorage().getFiles(1).getTrace())
+    assertThat(
+            servers.addTo(web, Set.of(), Map.of()).getFirst().getStorage().getFiles(1).getTrace())
         .isEqualTo(Trace.HIDDEN);
   }
 
   private Guest listWithRbdDisk() {
     plugged.add(new Disk("rbd", List.of("10.0.0.7"), "vms/web", "", false));
     return servers(disk -> Set.copyOf(disk.servers()))
-        .addTo(List.of(guest("web", GuestState.RUNNING)), Set.of())
+        .addTo(List.of(guest("web", GuestState.RUNNING)), Set.of(), Map.of())
         .getFirst();
   }
 
@@ -98,9 +99,10 @@ final class DiskServersTest implements HostStorage {
     List<String> backends = new ArrayList<>(List.of("10.0.0.1", "10.0.0.2"));
     var servers = servers(_ -> Set.of(backends.getFirst()));
     List<Guest> web = List.of(guest("web", GuestState.RUNNING));
-    var _ = servers.addTo(web, Set.of());
+    var _ = servers.addTo(web, Set.of(), Map.of());
     backends.removeFirst();
-    assertThat(servers.addTo(web, Set.of()).getFirst().getDiskServersList()).contains("10.0.0.2");
+    assertThat(servers.addTo(web, Set.of(), Map.of()).getFirst().getDiskServersList())
+        .contains("10.0.0.2");
   }
 
   @Test
@@ -113,7 +115,7 @@ final class DiskServersTest implements HostStorage {
     files = List.of(root + "/vars/web.fd", "/usr/share/firmware.fd");
     Guest web =
         servers(_ -> Set.of())
-            .addTo(List.of(guest("web", GuestState.RUNNING)), Set.of())
+            .addTo(List.of(guest("web", GuestState.RUNNING)), Set.of(), Map.of())
             .getFirst();
     assertThat(web.getStorage().getFilesList())
         .extracting(file -> file.getStore() + ":" + file.getTrace())
@@ -124,10 +126,11 @@ final class DiskServersTest implements HostStorage {
   void aDiskThatIsPluggedIntoAStoppedGuestIsListed() {
     var servers = servers(_ -> Set.of());
     List<Guest> web = List.of(guest("web", GuestState.PAUSED));
-    var _ = servers.addTo(web, Set.of());
+    var _ = servers.addTo(web, Set.of(), Map.of());
     plugged.add(Disk.file("/more", false));
     assertThat(servers.isOutdated(Set.of())).isTrue();
-    assertThat(servers.addTo(web, Set.of()).getFirst().getStorage().getFilesCount()).isEqualTo(2);
+    assertThat(servers.addTo(web, Set.of(), Map.of()).getFirst().getStorage().getFilesCount())
+        .isEqualTo(2);
   }
 
   @Test
@@ -135,16 +138,17 @@ final class DiskServersTest implements HostStorage {
     var hung = new CompletableFuture<Set<String>>();
     var servers = servers(disk -> disk.name().equals("/db") ? hung.join() : Set.of("10.0.0.5"));
     List<Guest> both = List.of(guest("db", GuestState.RUNNING), guest("web", GuestState.RUNNING));
-    assertThat(servers.addTo(both, Set.of()))
+    assertThat(servers.addTo(both, Set.of(), Map.of()))
         .extracting(Guest::getDiskServersUnknown)
         .containsExactly(true, false);
 
     hung.complete(Set.of("10.0.0.6"));
     await().until(() -> servers.isOutdated(Set.of()));
-    await().until(() -> !servers.addTo(both, Set.of()).getFirst().getDiskServersUnknown());
+    await()
+        .until(() -> !servers.addTo(both, Set.of(), Map.of()).getFirst().getDiskServersUnknown());
     assertThat(
             servers
-                .addTo(List.of(guest("db", GuestState.UNKNOWN)), Set.of())
+                .addTo(List.of(guest("db", GuestState.UNKNOWN)), Set.of(), Map.of())
                 .getFirst()
                 .getDiskServersList())
         .containsExactly("10.0.0.6");
@@ -154,12 +158,12 @@ final class DiskServersTest implements HostStorage {
   void aDiskThatIsPluggedInOutdatesTheListingUnlessItsGuestIsLeftAlone() {
     var servers = servers(_ -> Set.of());
     List<Guest> web = List.of(guest("web", GuestState.RUNNING));
-    var _ = servers.addTo(web, Set.of());
+    var _ = servers.addTo(web, Set.of(), Map.of());
     assertThat(servers.isOutdated(Set.of())).isFalse();
     plugged.add(Disk.file("/more", false));
     assertThat(servers.isOutdated(Set.of("web"))).isFalse();
     assertThat(servers.isOutdated(Set.of())).isTrue();
-    var _ = servers.addTo(web, Set.of());
+    var _ = servers.addTo(web, Set.of(), Map.of());
     assertThat(servers.isOutdated(Set.of())).isFalse();
   }
 
@@ -167,10 +171,12 @@ final class DiskServersTest implements HostStorage {
   void aStoppedGuestIsAskedAfreshUnlessItMoves() {
     var servers = servers(_ -> Set.of());
     List<Guest> web = List.of(guest("web", GuestState.PAUSED));
-    var _ = servers.addTo(web, Set.of());
+    var _ = servers.addTo(web, Set.of(), Map.of());
     plugged.add(Disk.file("/more", false));
-    assertThat(servers.addTo(web, Set.of("web")).getFirst().getStorage().getFilesCount()).isOne();
-    assertThat(servers.addTo(web, Set.of()).getFirst().getStorage().getFilesCount()).isEqualTo(2);
+    assertThat(servers.addTo(web, Set.of("web"), Map.of()).getFirst().getStorage().getFilesCount())
+        .isOne();
+    assertThat(servers.addTo(web, Set.of(), Map.of()).getFirst().getStorage().getFilesCount())
+        .isEqualTo(2);
   }
 
   @Test
@@ -178,9 +184,9 @@ final class DiskServersTest implements HostStorage {
     List<String> backends = new ArrayList<>(List.of("10.0.0.1", "10.0.0.2"));
     var servers = servers(_ -> Set.of("10.0.0.9#7000", backends.getFirst()));
     List<Guest> web = List.of(guest("web", GuestState.RUNNING));
-    var _ = servers.addTo(web, Set.of());
+    var _ = servers.addTo(web, Set.of(), Map.of());
     backends.removeFirst();
-    Guest listed = servers.addTo(web, Set.of()).getFirst();
+    Guest listed = servers.addTo(web, Set.of(), Map.of()).getFirst();
     assertThat(listed.getDiskServersList()).containsExactly("10.0.0.2", "10.0.0.9");
     assertThat(listed.getStorage().getFiles(0).getEndpointsList()).containsExactly("10.0.0.9#7000");
   }

@@ -175,6 +175,11 @@ class StayingDefinitionsTest {
     drill.pass(30);
 
     assertThat(evacuate()).containsExactly("r2", "r3");
+
+    hypervisor("a0").delete("vm0");
+    drill.pass(30);
+    assertThat(evacuate()).containsExactly("r0", "r1", "r2", "r3");
+    assertThat(hypervisor("a1").shutOff()).isEmpty();
   }
 
   @Test

@@ -15,14 +15,14 @@ import java.util.function.Consumer;
  * Runs work on platform threads. The agent's virtual threads share one carrier, which a hash or a
  * wait for a file system would keep from all the others.
  */
-final class Workers {
+public final class Workers {
   /** Work that may fail. */
   interface Task {
     void run() throws IOException;
   }
 
   /** The same, with a result. */
-  interface Call<T> {
+  public interface Call<T> {
     T run() throws IOException;
   }
 
@@ -44,13 +44,13 @@ final class Workers {
         });
   }
 
-  static <T> CompletableFuture<T> begin(Call<T> call) {
+  public static <T> CompletableFuture<T> begin(Call<T> call) {
     var result = new CompletableFuture<T>();
     start("disk-files", () -> result.complete(call.run()), result::completeExceptionally);
     return result;
   }
 
-  static <T> T await(CompletableFuture<T> result) throws IOException {
+  public static <T> T await(CompletableFuture<T> result) throws IOException {
     try {
       return result.join();
     } catch (CompletionException e) {

@@ -35,6 +35,10 @@ record Cpu(String type, String arch, String machine, String xml) implements Need
   private static final String ONLY_IF_ASKED = "invtsc";
 
   static Cpu of(Libvirt libvirt, Domain domain) throws IOException {
+    return of(libvirt, new Abilities(libvirt), domain);
+  }
+
+  static Cpu of(Libvirt libvirt, Abilities abilities, Domain domain) throws IOException {
     if (domain.isActive()) {
       return of(libvirt, parse(libvirt.xml(domain, 0)));
     } else if (libvirt.hasSavedImage(domain)) {
@@ -43,7 +47,7 @@ record Cpu(String type, String arch, String machine, String xml) implements Need
     // A boot takes what its host has, so only a model that this host could give in full counts.
     Element stored = parse(libvirt.xml(domain, 0));
     Cpu named = of(libvirt, stored);
-    return isLikeHost(stored) || named.objection(libvirt, new Abilities(libvirt)).isPresent()
+    return isLikeHost(stored) || named.objection(libvirt, abilities).isPresent()
         ? new Cpu(named.type, named.arch, named.machine, "")
         : named;
   }

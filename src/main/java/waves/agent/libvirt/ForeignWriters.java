@@ -20,6 +20,7 @@ final class ForeignWriters {
 
   private final Libvirt libvirt;
   private @Nullable OpenWriters seen;
+  private @Nullable Boolean hasUnseenStream;
 
   ForeignWriters(Libvirt libvirt) {
     this.libvirt = libvirt;
@@ -55,9 +56,13 @@ final class ForeignWriters {
   }
 
   private boolean hasUnseenStream() throws IOException {
-    int own = VolumeUpload.underWay();
-    return seen().hiddenThreads(STORAGE_DAEMONS, STREAM_THREAD)
-        > Math.max(own, VolumeUpload.underWay());
+    if (hasUnseenStream == null) {
+      int own = VolumeUpload.underWay();
+      hasUnseenStream =
+          seen().hiddenThreads(STORAGE_DAEMONS, STREAM_THREAD)
+              > Math.max(own, VolumeUpload.underWay());
+    }
+    return hasUnseenStream;
   }
 
   private boolean isVolume(String path) throws IOException {

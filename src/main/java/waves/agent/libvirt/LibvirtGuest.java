@@ -9,7 +9,6 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -393,58 +392,18 @@ final class LibvirtGuest implements DrivenGuest, DomainMover.Moving {
   }
 
   waves.control.proto.Guest usedParts() throws IOException {
-    Element definition =
-        Xml.parse(client().xml(active() == null ? defined() : requireInService(), 0));
-    var used = waves.control.proto.Guest.newBuilder();
-    used.setHasLocalState(StateFiles.anyIsLocal(definition, attachment.host(client()).places()));
-    DomainNetworkCards.vlans(definition).ifPresent(used::setVlans);
-    return used.putAllDedicated(Allotment.of(definition).counted(HostTopology.OWN).amounts())
-        .build();
+    return DomainUses.parts(
+        attachment.host(client()), active() == null ? defined() : requireInService());
   }
 
   List<Disk> disks() throws IOException {
     return active() instanceof Domain domain
-        ? disksOf(Xml.parse(client().xml(domain, 0)))
+        ? DomainUses.disksOf(Xml.parse(client().xml(domain, 0)), client())
         : List.of();
   }
 
-  private List<Disk> disksOf(Element xml) throws IOException {
-    List<Disk> disks = new ArrayList<>();
-    for (Disk disk : DomainDisks.of(xml)) {
-      disks.add(DomainDisks.outOfItsPool(disk, client()));
-    }
-    return disks;
-  }
-
   HostStorage.Opened opened() throws IOException {
-    Domain domain = defined();
-    Element xml = Xml.parse(client().xml(domain, 0));
-    List<Disk> disks = disksOf(xml);
-    if (Xml.child(Xml.child(xml, "os"), "nvram") instanceof Element nvram
-        && nvram.getAttribute("type").matches("block|network")) {
-      disks.addAll(DomainDisks.imagesOf(nvram));
-    }
-    // Its next boot needs the disks of its stored definition, which does not name their backing
-    // images.
-    Set<Disk> open = domain.isActive() ? Set.copyOf(disks) : Set.of();
-    List<Element> starts = new ArrayList<>();
-    starts.add(Xml.parse(client().xml(domain, Libvirt.XML_INACTIVE)));
-    SavedDisks.definition(client(), domain).ifPresent(starts::add);
-    List<String> files = new ArrayList<>(DomainDisks.otherFiles(xml));
-    for (Element next : starts) {
-      for (Disk disk : DomainDisks.of(next)) {
-        if (!open.contains(DomainDisks.asFarAsKnown(disk, client()))) {
-          disks.addAll(BackingFiles.chainOf(disk, next, client()));
-        }
-      }
-      files.addAll(DomainDisks.filesToStart(next));
-    }
-    files.addAll(DomainSnapshots.read(client(), domain).writtenFiles());
-    if (domain.isActive() && Xml.child(xml, "memoryBacking") != null) {
-      files.addAll(memoryPaths(domain));
-    }
-    return new HostStorage.Opened(
-        disks.stream().distinct().toList(), files.stream().distinct().toList());
+    return DomainUses.opened(client(), defined(), this::memoryPaths);
   }
 
   /** libvirt chooses them. A QEMU is asked only once, since it may not answer later. */

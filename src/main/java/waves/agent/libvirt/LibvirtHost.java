@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,7 +18,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import waves.agent.ceph.CephLogin;
@@ -28,6 +26,7 @@ import waves.agent.disk.GuestImages;
 import waves.agent.disk.QemuDiskMoves;
 import waves.agent.disk.QemuReferences;
 import waves.agent.disk.StoredDrive;
+import waves.agent.disk.Workers;
 import waves.agent.hypervisor.Autostarts;
 import waves.agent.hypervisor.BookedMoves;
 import waves.agent.hypervisor.Compatibility;
@@ -37,7 +36,6 @@ import waves.agent.hypervisor.Ending;
 import waves.agent.hypervisor.Glances;
 import waves.agent.hypervisor.Guest;
 import waves.agent.hypervisor.GuestDefinitions;
-import waves.agent.hypervisor.GuestRefusedException;
 import waves.agent.hypervisor.Handshake;
 import waves.agent.hypervisor.HostParts;
 import waves.agent.hypervisor.HostStorage;
@@ -92,6 +90,7 @@ final class LibvirtHost extends DrivenHost
   private final QemuDiskMoves diskMoves;
   private final References references;
   private final ShutOffMover mover;
+  private final SurveyedNeeds surveyedNeeds;
   private final Map<String, LibvirtGuest> guests = new ConcurrentHashMap<>();
   private final Thread atExit = new Thread(this::dropUnconfirmed);
   private volatile Set<Domain> started = Set.of();
@@ -101,6 +100,7 @@ final class LibvirtHost extends DrivenHost
     this.undriven = undriven;
     diskMoves = new QemuDiskMoves(attachment.diskFolders, waivers, this);
     mover = new ShutOffMover(attachment, diskMoves, this);
+    surveyedNeeds = new SurveyedNeeds(attachment, diskMoves, mover.listing);
     references =
         new QemuReferences(
             attachment.diskFolders, attachment.folder, vm -> of(vm).chains(), RecordedPages::new);
@@ -203,60 +203,7 @@ final class LibvirtHost extends DrivenHost
 
   @Override
   public Map<Requirement, List<String>> requirements() throws IOException {
-    Map<Requirement, List<String>> found = new LinkedHashMap<>();
-    try (Libvirt libvirt = attachment.connect()) {
-      Need.Host host = attachment.host(libvirt);
-      for (Domain domain : libvirt.all()) {
-        try {
-          if (domain.isActive()
-              && (libvirt.state(domain).isUnfinished()
-                  || libvirt.unansweredFor(domain).compareTo(LibvirtGuest.HUNG_AFTER) > 0)) {
-            continue; // libvirt would hold back its definition.
-          }
-          for (Need need : new Needs(host, domain, belongingsForSurvey(domain)).forSurvey()) {
-            addUser(found, need, null, domain, host);
-          }
-          for (var base : LocalBases.of(host, domain).entries()) {
-            addUser(found, base.getValue(), base.getKey(), domain, host);
-          }
-        } catch (Refused | GuestRefusedException e) {
-          // Its destination still asks, before it starts a copy.
-          LOG.warn("cannot tell the needs of vm={} cause=\"{}\"", domain.name(), e.getMessage());
-        }
-      }
-    }
-    return found;
-  }
-
-  private static void addUser(
-      Map<Requirement, List<String>> found,
-      Need need,
-      @Nullable String unlessCopiedFrom,
-      Domain domain,
-      Need.Host host)
-      throws IOException {
-    var requirement =
-        new Requirement(
-            Json.MAPPER.writeValueAsString(need),
-            need.words(),
-            need.format(),
-            need.way(),
-            need instanceof SameDiskFolder folder ? folder.store() : null,
-            unlessCopiedFrom);
-    if (need instanceof SameVolume same && !found.containsKey(requirement)) {
-      Tokens.announce(same.volume(), host.volumes());
-    }
-    found.computeIfAbsent(requirement, _ -> new ArrayList<>()).add(domain.name());
-  }
-
-  /** A guest whose storage hangs is asked about as if it brought nothing, until that answers. */
-  private List<Belonging> belongingsForSurvey(Domain domain) {
-    try {
-      return diskMoves.belongings(domain.name());
-    } catch (IOException e) {
-      LOG.debug("cannot find the belongings of {}", domain.name(), e);
-      return List.of();
-    }
+    return surveyedNeeds.ofAll();
   }
 
   @Override
@@ -273,6 +220,10 @@ final class LibvirtHost extends DrivenHost
 
   @Override
   public CpuAnswer claims() throws IOException {
+    return Workers.await(Workers.begin(this::readClaims));
+  }
+
+  private CpuAnswer readClaims() throws IOException {
     try (Libvirt libvirt = attachment.connect()) {
       return ExclusiveClaims.of(
           attachment.host(libvirt), attachment.stateFiles.definitionsOfOthers("", libvirt, false));

@@ -77,7 +77,8 @@ record Needs(Need.Host source, Domain domain, List<Belonging> carried) {
           .filter(disk -> !Collections.disjoint(DomainDisks.imagesOf(disk), movable))
           .forEach(disk -> disk.getParentNode().removeChild(disk));
     }
-    Set<Need> needs = new LinkedHashSet<>(List.of(Cpu.of(source.libvirt(), domain)));
+    Set<Need> needs =
+        new LinkedHashSet<>(List.of(Cpu.of(source.libvirt(), source.abilities(), domain)));
     if (domain.isActive()) {
       needs.addAll(ofItsHardware());
     }

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.w3c.dom.Element;
 import waves.agent.disk.Belonging;
 import waves.agent.hypervisor.OwnerActedException;
@@ -82,7 +83,27 @@ record ShutOffDomain(
     return savedBytes() + files().stream().mapToLong(StatePlaces.File::bytes).sum();
   }
 
-  Optional<UseMark> useMark() {
+  /** Its entry in a listing, with only what a guest that is shut off has there. */
+  waves.control.proto.Guest asListed() throws IOException {
+    var listed = waves.control.proto.Guest.newBuilder();
+    useMark().ifPresent(listed::setUseMark);
+    try {
+      listed.setStateBytes(stateBytes());
+    } catch (AccessDeniedException | NoSuchFileException hidden) {
+      // Its obstacle says so.
+    }
+    return listed.build();
+  }
+
+  /** The names of the storage pools whose volumes it uses. */
+  Stream<String> pools() {
+    return definitions.stream()
+        .flatMap(each -> DomainDisks.of(each).stream())
+        .filter(disk -> disk.protocol().equals(DomainDisks.POOL))
+        .map(disk -> disk.servers().getFirst());
+  }
+
+  private Optional<UseMark> useMark() {
     List<Disk> written =
         definitions.stream()
             .flatMap(each -> DomainDisks.asFarAsKnown(each, host.libvirt()).stream())
@@ -147,7 +168,8 @@ record ShutOffDomain(
         : SavedRoms.of(saved, host.abilities().romFolders(Platform.of(saved)));
   }
 
-  private Optional<String> obstacle() throws IOException {
+  /** The same, whatever bars it or has its files open. */
+  Optional<String> obstacle() throws IOException {
     Libvirt libvirt = host.libvirt();
     if (libvirt.objection().orElse(null) instanceof String objection) {
       return Optional.of("it is under " + objection);

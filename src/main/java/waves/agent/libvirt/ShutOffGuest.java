@@ -98,16 +98,9 @@ final class ShutOffGuest implements DomainMover.Moving {
         .withUuid(domain.uuid().toString());
   }
 
-  /** Its entry in a listing, with only what a guest that is shut off has there. */
   waves.control.proto.Guest atRest() throws IOException {
-    var listed = waves.control.proto.Guest.newBuilder();
-    var _ =
-        ifDefined(custody -> {
-          ShutOffDomain domain = read(custody);
-          domain.useMark().ifPresent(listed::setUseMark);
-          listed.setStateBytes(domain.stateBytes());
-        });
-    return listed.build();
+    return ask(custody -> read(custody).asListed())
+        .orElse(waves.control.proto.Guest.getDefaultInstance());
   }
 
   ShutOffDescription describe() throws IOException {

@@ -4,7 +4,6 @@ import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.channels.WritableByteChannel;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,6 +17,7 @@ import waves.agent.hypervisor.HostParts;
 import waves.agent.hypervisor.Leftovers;
 import waves.agent.hypervisor.MovingHost;
 import waves.agent.hypervisor.PreCopyProgress;
+import waves.agent.hypervisor.RememberedDefinitions;
 import waves.agent.libvirt.ShutOffLabel.Stage;
 import waves.agent.qemu.Postscript;
 import waves.agent.storage.Tokens;
@@ -29,13 +29,15 @@ import waves.site.Json;
  * waves.agent.hypervisor.ShutOffGuests#mover}.
  */
 final class ShutOffMover extends MovingHost
-    implements Handshake, DomainMover, Leftovers, HostParts {
+    implements Handshake, DomainMover, Leftovers, HostParts, RememberedDefinitions {
   private final Attachment attachment;
   private final QemuDiskMoves diskMoves;
   private final HostParts parts;
+  final ShutOffListing listing;
   private final Map<String, ShutOffGuest> guests = new ConcurrentHashMap<>();
 
   ShutOffMover(Attachment attachment, QemuDiskMoves diskMoves, HostParts parts) {
+    listing = new ShutOffListing(attachment);
     this.attachment = attachment;
     this.diskMoves = diskMoves;
     this.parts = parts;
@@ -58,38 +60,17 @@ final class ShutOffMover extends MovingHost
 
   @Override
   public List<Guest> guests() throws IOException {
-    List<Guest> found = new ArrayList<>();
-    try (Libvirt libvirt = attachment.connect()) {
-      Need.Host host = attachment.host(libvirt);
-      var programs = new ForeignWriters(libvirt);
-      for (Domain domain : libvirt.stored()) {
-        var custody = new ShutOffCustody(libvirt, attachment.statePlaces, domain);
-        if (!custody.isStarted()) {
-          examine(custody, host, programs).ifPresent(found::add);
-        }
-      }
-    }
-    found.sort(Comparator.comparing(Guest::vm));
-    return found;
+    return listing.guests();
   }
 
-  /** One guest's trouble keeps only that guest from moving. */
-  private Optional<Guest> examine(ShutOffCustody custody, Need.Host host, ForeignWriters programs)
-      throws IOException {
-    Guest guest;
-    try {
-      guest = ShutOffGuest.inspect(custody);
-    } catch (IOException e) {
-      attachment.require();
-      return Optional.empty(); // If it is still defined, the listing names it.
-    }
-    try {
-      return Optional.of(
-          guest.withObstacle(ShutOffDomain.obstacle(host, custody, programs).orElse("")));
-    } catch (IOException e) {
-      attachment.require();
-      return Optional.of(guest.withObstacle("it cannot be examined: " + e.getMessage()));
-    }
+  @Override
+  public Optional<Examination> examinationOf(String vm) {
+    return listing.examinationOf(vm);
+  }
+
+  @Override
+  public boolean haveChanged() throws IOException {
+    return listing.haveChanged();
   }
 
   @Override
@@ -99,7 +80,9 @@ final class ShutOffMover extends MovingHost
 
   @Override
   public waves.control.proto.Guest usedBy(String vm) throws IOException {
-    return parts.usedBy(vm).toBuilder().mergeFrom(of(vm).atRest()).build();
+    return listing.partsOf(vm).orElse(null) instanceof waves.control.proto.Guest remembered
+        ? remembered
+        : parts.usedBy(vm).toBuilder().mergeFrom(of(vm).atRest()).build();
   }
 
   @Override

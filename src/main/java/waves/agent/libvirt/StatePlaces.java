@@ -126,6 +126,23 @@ record StatePlaces(Path root) {
     return inStateFolder("save/" + vm + ".save");
   }
 
+  /**
+   * The files and folders in which libvirt notes any change to a shut-off domain, and any start.
+   */
+  List<Path> recordsOf(String vm) {
+    return List.of(
+        definition(vm),
+        savedImage(vm),
+        inStateFolder("snapshot/" + vm),
+        inStateFolder("checkpoint/" + vm),
+        DomainLog.in(logs(), vm).file());
+  }
+
+  /** The definition of a storage pool. */
+  Path pool(String name) {
+    return RealPath.parse("%s/etc/libvirt/storage/%s.xml".formatted(LibvirtFiles.text(root), name));
+  }
+
   private Path inStateFolder(String name) {
     Path folder = isSession() ? definitions() : root.resolve("var/lib/libvirt/qemu");
     return RealPath.parse(LibvirtFiles.text(folder) + "/" + name);

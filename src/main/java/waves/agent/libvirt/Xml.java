@@ -1,13 +1,19 @@
 package waves.agent.libvirt;
 
+import com.google.common.base.CharMatcher;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.xml.XMLConstants;
+import javax.xml.parsers.DocumentBuilder;
 import javax.xml.parsers.DocumentBuilderFactory;
 import javax.xml.parsers.ParserConfigurationException;
 import javax.xml.transform.TransformerException;
@@ -28,22 +34,33 @@ final class Xml {
    */
   private static final int MOST_LEVELS = 512;
 
+  private static final CharMatcher PLAIN_NAME =
+      CharMatcher.inRange('a', 'z').or(CharMatcher.inRange('A', 'Z')).or(CharMatcher.is('_'));
+
+  /** To make a parser takes longer than to parse a definition. */
+  private static final Queue<DocumentBuilder> IDLE_PARSERS = new ArrayBlockingQueue<>(4);
+
   private Xml() {}
 
   static Element parse(String xml) throws IOException {
     try {
-      var factory = DocumentBuilderFactory.newDefaultInstance();
-      factory.setFeature(XMLConstants.FEATURE_SECURE_PROCESSING, true);
-      factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
-      factory.setAttribute("jdk.xml.maxElementDepth", MOST_LEVELS);
-      factory.setNamespaceAware(true);
-      return factory
-          .newDocumentBuilder()
-          .parse(new InputSource(new StringReader(xml)))
-          .getDocumentElement();
+      DocumentBuilder parser =
+          IDLE_PARSERS.poll() instanceof DocumentBuilder idle ? idle : newParser();
+      Element root = parser.parse(new InputSource(new StringReader(xml))).getDocumentElement();
+      var _ = IDLE_PARSERS.offer(parser);
+      return root;
     } catch (ParserConfigurationException | SAXException e) {
       throw new IOException("libvirt's XML cannot be read: " + e.getMessage(), e);
     }
+  }
+
+  private static DocumentBuilder newParser() throws ParserConfigurationException {
+    var factory = DocumentBuilderFactory.newDefaultInstance();
+    factory.setFeature(XMLConstants.FEATURE_SECURE_PROCESSING, true);
+    factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
+    factory.setAttribute("jdk.xml.maxElementDepth", MOST_LEVELS);
+    factory.setNamespaceAware(true);
+    return factory.newDocumentBuilder();
   }
 
   static String print(Element root) throws IOException {
@@ -90,9 +107,13 @@ final class Xml {
   }
 
   static List<Element> children(@Nullable Element parent, String namePattern) {
+    Predicate<String> isWanted =
+        PLAIN_NAME.matchesAllOf(namePattern)
+            ? namePattern::equals
+            : Pattern.compile(namePattern).asMatchPredicate();
     return Stream.iterate(
             parent == null ? null : parent.getFirstChild(), Objects::nonNull, Node::getNextSibling)
-        .filter(node -> node instanceof Element && node.getNodeName().matches(namePattern))
+        .filter(node -> node instanceof Element && isWanted.test(node.getNodeName()))
         .map(Element.class::cast)
         .toList();
   }

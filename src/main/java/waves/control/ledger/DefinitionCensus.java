@@ -133,6 +133,9 @@ public record DefinitionCensus(Ledger ledger) {
   /** Once its VM has been proved to be elsewhere, a definition is outdated until it is started. */
   private boolean isOutdated(
       String host, @Nullable Guest guest, String vm, LoggedDefinitions logged) {
+    if (logged.ranAsStrays().contains(vm)) {
+      return false;
+    }
     if (!(ledger.fleet().find(vm) instanceof VmState known)
         || !new ShutOffDefinitions(ledger).isProved(known)) {
       return logged.outdated().contains(vm);

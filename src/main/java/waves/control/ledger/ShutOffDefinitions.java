@@ -266,8 +266,11 @@ public record ShutOffDefinitions(Ledger ledger) {
       return null;
     }
     boolean provedHere = known != null && here && isProved(known);
+    // One that has run beside the VM yields only to a definition that still exists.
+    boolean outlived =
+        known != null && !known.present() && ledger.agent(host).getRanAsStraysList().contains(vm);
     String other =
-        known != null && !here && claimsItsHost(known)
+        known != null && !here && !outlived && claimsItsHost(known)
             ? known.host().name()
             : definers.apply(vm).stream()
                 .filter(one -> !one.equals(host))

@@ -2,6 +2,7 @@ package waves.lab.qemu;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -22,7 +24,11 @@ import waves.agent.hypervisor.DiskMoves;
 import waves.agent.hypervisor.HostStorage;
 import waves.agent.hypervisor.Hypervisor;
 import waves.agent.hypervisor.HypervisorDriver;
+import waves.agent.hypervisor.RememberedDefinitions;
+import waves.agent.hypervisor.RememberedDefinitions.Examination;
 import waves.agent.hypervisor.SharedImages;
+import waves.agent.hypervisor.ShutOffGuests;
+import waves.agent.storage.Disk;
 import waves.control.proto.AskedImage;
 import waves.control.proto.GuestDisk;
 import waves.control.proto.ImageUse;
@@ -117,6 +123,44 @@ class LibvirtImagesIT {
     assertThat(storage.opened(vm).files())
         .contains(needed.toString())
         .doesNotContain(discarded.toString());
+  }
+
+  @Test
+  void aListingExaminesTheDefinitionsThatHaveChangedAndOnlyAFewOthers() throws IOException {
+    List<String> names = new ArrayList<>();
+    for (int i = 0; i < 24; i++) {
+      vm = "many" + i;
+      names.add(vm);
+      define(fileDisk("qcow2", overlay("qcow2", base, "raw")));
+    }
+    Hypervisor mover = ShutOffGuests.moverOf(agent).orElseThrow();
+    var remembered = mover.capability(RememberedDefinitions.class).orElseThrow();
+    var _ = mover.guests();
+    List<Examination> first =
+        names.stream().map(name -> remembered.examinationOf(name).orElseThrow()).toList();
+
+    assertThat(mover.guests()).map(guest -> guest.vm()).containsAll(names);
+    assertThat(names)
+        .filteredOn(name -> !first.contains(remembered.examinationOf(name).orElseThrow()))
+        .hasSizeLessThanOrEqualTo(16);
+
+    Path other = store.resolve("other-base");
+    run("qemu-img create -q -f raw", other, "1M");
+    for (String name : names) {
+      run("qemu-img rebase -u -f qcow2 -F raw -b", other, store.resolve(name + "-overlay"));
+    }
+    await().until(remembered::haveChanged);
+    await()
+        .untilAsserted(() -> {
+          var _ = mover.guests();
+          assertThat(remembered.haveChanged()).isFalse();
+        });
+    for (String name : names) {
+      assertThat(remembered.examinationOf(name).orElseThrow().opened().disks())
+          .map(Disk::name)
+          .contains(other.toString());
+      virsh("undefine", name);
+    }
   }
 
   @Test

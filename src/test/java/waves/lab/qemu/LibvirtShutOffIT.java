@@ -151,6 +151,7 @@ final class LibvirtShutOffIT {
   }
 
   private UseMark useMark() throws IOException {
+    var _ = source.guests();
     return source.capability(HostParts.class).orElseThrow().usedBy(vm).getUseMark();
   }
 
