@@ -31,6 +31,25 @@ One core for a scheduler stands for the two of those machines, which also carrie
 | **A scheduler with over five cores takes agents in while it loads its snapshot.** | Not timed alone. At a million VMs, 17 s of a follower's restart had gone by before it took any. |
 | **The signer of agents' certificates is made when it is first used.** | About 0.1 s of a start of 1.2 s, which is within the noise. |
 
+## On the 13 machines again
+
+One run, with all but the last row above, and the other changes of that day, among them cheaper commands and a gate that leaves the leader's chores out.
+
+| | before | after | aim |
+| --- | ---: | ---: | ---: |
+| no landing after the leader is killed, s | 27.3, 31.6 | **4.1** | 3 |
+| no landing after a power loss that begins an era, from the restart, s | 39 | **21.7** | 10 |
+
+With no fault, that run had gaps of up to 6.7 s, since large groups copy for that long. The power loss caught no guest stopped. Its steps, from the restart:
+
+| step | s |
+| --- | ---: |
+| the first scheduler has started; the last | 2.0; 3.3 |
+| a leader leads | 4.4 |
+| the first agents have joined; the last | 5; 17 |
+| the last listing is in the log | 21 |
+| the first lease; the first landing | 21; 21.7 |
+
 ## Options that lost
 
 | option | why not |
@@ -57,5 +76,7 @@ One core for a scheduler stands for the two of those machines, which also carrie
 
 - **After a power loss** no scheduler can prove its disk, so the election waits for the slowest of all five to start. That took 2 to 6.5 s on the 13 machines.
   An era then ends every open attempt, so the first landing needs the joins of both hosts, a plan (2 s of one core) and a whole copy.
+- **A restarted leader is short of CPU for 12 s more.** It compiles its code while it shakes hands with 990 agents and logs two entries for each, and over half of that time goes to turns of over 0.1 s.
+  The first plan has a low priority, so it probably ends only after them. Logging many joins, or many listings, in one entry would cut that work most. It needs a new kind of entry, and was not built.
 - **After a kill** the wait for old leases is 1.67 s, and the election 0.4 s. The aim of 3 s leaves under a second for the moves in flight to catch up.
   Nothing new is admitted until the first plan is made.

@@ -27,6 +27,8 @@ The API's 2,048 connections and the 1,000 dials of `SignsOfLife` were not counte
 - Every mode of `bench/ten-times` fails as soon as a scheduler exits that it has not killed.
 
 The harness that takes a woken leader's descriptors away for 2 s ended b41f9d86 in 2 of 6 runs. The fix came through nine such freezes in one run.
+With 9,000 agents and `ulimit -n 10096`, b41f9d86 had run out of descriptors in one of six freezes. The fix came through eight, and never held more than 9,228.
+The script with 18,000 agents did not get them all connected on the five cores at hand.
 
 **Cost.** A closed connection's thread lives for one more pass of its poller.
 
