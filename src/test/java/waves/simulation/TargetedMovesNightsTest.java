@@ -86,6 +86,18 @@ class TargetedMovesNightsTest {
   }
 
   @Test
+  void aVmThatIsSentToItsOwnHallStaysThereThoughADrainWouldTakeItAcross() {
+    Drill drill = surveyed(2);
+    drill.ask(Command.newBuilder().setSetPaused(true));
+    drill.ask(Command.newBuilder().setDrain(AskDrain.newBuilder().addHosts("a0").addToHalls("b")));
+    drill.ask(move("vm0", "a"));
+    drill.ask(Command.newBuilder().setSetPaused(false));
+    drill.pass(60);
+
+    assertThat(drill.runs("vm0")).hasSize(2).allMatch(host -> host.startsWith("a"));
+  }
+
+  @Test
   void aVmWaitsForItsTargetAndSaysWhy() {
     Drill drill = surveyed(2);
     drill.ask(Command.newBuilder().setSetPaused(true));

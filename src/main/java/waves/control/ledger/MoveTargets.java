@@ -99,7 +99,10 @@ record MoveTargets(Ledger ledger, Fleet fleet) {
               .formatted(vm.host().hall(), vm.name(), target.hall()));
     }
     List<String> reasons = new ArrayList<>();
-    for (Host host : Iterables.filter(fleet.files().hostsOf(target.hall()), target::contains)) {
+    for (Host host :
+        Iterables.filter(
+            fleet.files().hostsOf(target.hall()),
+            one -> target.contains(one) || one.name().equals(target.butHost()))) {
       if (!(objection(vm, host, all, ahead) instanceof String reason)) {
         return;
       }

@@ -42,6 +42,9 @@ record TargetedMoves(Ledger ledger, Fleet fleet, long epochMs) {
       requireFree(vm, target);
       if (!target.contains(vm.host())) {
         targets.put(vm.name(), target);
+      } else if (fleet.hostDrains().out().contains(vm.host().name())) {
+        // The drain will not let it stay, and would choose its next host without the target.
+        targets.put(vm.name(), target.host().isEmpty() ? target.without(vm.host()) : target);
       }
     }
     for (VmState mate :

@@ -14,7 +14,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import waves.KnownBug;
 import waves.control.proto.Request;
 import waves.planner.work.Obstacle;
 import waves.site.Host;
@@ -74,6 +73,7 @@ class TargetedMovesTest {
           set_paused: false | vms: 'lone' to: 'nowhere' | no host, rack or hall named "nowhere"
           cordon { host: 'a3' cordoned: true } | vms: 'lone' to: 'a3' | waves cordon --undo a3
           drain { racks: 'r2' } | vms: 'lone' to: 'r2' | is out for a drain
+          drain { hosts: 'a1' } | vms: 'lone' to: 'a1' | is out for a drain
           resolve_host_off: 'a3' | vms: 'lone' to: 'a3' | was declared off
           evacuate { racks: 'r2' } | vms: 'lone' to: 'a3' | is being evacuated
           evacuate { hosts: 'a1' } | vms: 'lone' to: 'a3' | waves cancel lone
@@ -86,11 +86,13 @@ class TargetedMovesTest {
   }
 
   @Test
-  @KnownBug("move-to-own-rack-is-dropped-during-a-drain")
   void aMoveToItsOwnRackStandsWhileItsHostIsDrained() {
     log.give("drain { hosts: 'a1' }");
-    log.give("move { vms: 'lone' to: '%s' }".formatted(log.get("lone").host().rack()));
-    assertThat(log.get("lone").hasMove()).isTrue();
+    log.give("move { vms: 'lone' to: 'old/r1' }");
+    assertThat(log.admit("lone", "a3", false)).isZero();
+    log.cross("lone", "a2", false);
+    assertThat(log.get("lone").hasOpenRequest()).isFalse();
+    assertThat(request("move-lone").getMoved()).isOne();
   }
 
   @Test

@@ -36,7 +36,9 @@ public record OwnMove(
           member.getHome(),
           member.getFromHost(),
           member.getWindowsFromEpochMs(),
-          member.hasTarget() ? new Target(to.getHall(), to.getRack(), to.getHost()) : Target.ANY);
+          member.hasTarget()
+              ? new Target(to.getHall(), to.getRack(), to.getHost(), to.getButHost())
+              : Target.ANY);
     }
     return group.split() instanceof SplitState split
             && split.hasFollowing()
@@ -60,7 +62,11 @@ public record OwnMove(
             .setFromHost(fromHost)
             .setWindowsFromEpochMs(windowsFromEpochMs);
     if (isTargeted()) {
-      row.getTargetBuilder().setHall(target.hall()).setRack(target.rack()).setHost(target.host());
+      row.getTargetBuilder()
+          .setHall(target.hall())
+          .setRack(target.rack())
+          .setHost(target.host())
+          .setButHost(target.butHost());
     }
     return row.build();
   }
