@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import waves.control.LoopClock;
 import waves.control.SchedulerEffects;
 import waves.control.Tuning;
 import waves.control.leader.Leader;
@@ -54,6 +55,7 @@ final class AutostartRightTest {
             (_, method, arguments) ->
                 switch (method.getName()) {
                   case "epochMs" -> log.nowMs();
+                  case "loopClock" -> LoopClock.INSTANT;
                   case "diskGenerations" -> Map.of();
                   case "submit", "send" -> out.add(arguments[1]);
                   default -> null;
