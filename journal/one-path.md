@@ -89,7 +89,7 @@ A physical host with transparent huge pages pays only the smaller figure. A nest
 | the median second, % of the budget | 86 | 87 |
 
 **So on memory that has been used before, it gains nothing,** and it delays the first byte by 0.09 s. Without huge pages it was no faster either: 1.430 against 1.435. There it cut the unused leases from 31% to 22%, but its run had two cores' time stolen, and the other none.
-It is kept for nested hosts. The only evidence for those is the earlier pair of runs on untouched memory, where
+It was kept for a while for nested hosts, and has since been deleted: b41f9d86 is the last release with it. The only evidence for those is the earlier pair of runs on untouched memory, where
 QEMU's same preallocation took the ratio from 1.586 to 1.178. A run on untouched memory with `Preallocation` took 3.6 of the limit, with a quarter of the cores' time stolen, and migrations often waited to be prepared. Its partner without did not finish in time.
 
 ## A throttle on several channels
