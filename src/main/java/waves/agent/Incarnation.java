@@ -356,6 +356,11 @@ final class Incarnation implements HostEffects, Uplink.Listener, Closeable {
   }
 
   @Override
+  public void limitReads(Attempt attempt, double bytesPerS) {
+    sending(attempt).limitReads(bytesPerS);
+  }
+
+  @Override
   public void index(IndexDisks order) {
     indexer.ifPresent(own -> own.obey(order));
   }

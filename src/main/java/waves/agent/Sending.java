@@ -163,6 +163,12 @@ final class Sending extends AttemptStream implements OutgoingStream.Listener {
     stream.compress(on);
   }
 
+  void limitReads(double bytesPerS) {
+    if (disks != null) {
+      disks.outflow.limitReads(bytesPerS);
+    }
+  }
+
   void refer(double bytesPerS) {
     references.ifPresent(each -> each.allow(bytesPerS));
   }

@@ -359,6 +359,11 @@ final class SimulatedHost implements HostEffects, SimulatedProcess.Program {
   }
 
   @Override
+  public void limitReads(Attempt attempt, double bytesPerS) {
+    stream(attempt).limitReads(bytesPerS);
+  }
+
+  @Override
   public void compress(Attempt attempt, boolean compress) {
     stream(attempt).compress(compress);
   }

@@ -63,6 +63,7 @@ final class Stream {
   private double diskBytesPerS;
 
   private double diskShare;
+  private double mostDiskBytesPerS = Double.POSITIVE_INFINITY;
 
   private SimulatedHypervisor.@Nullable State lastState;
   private double leasedUntilClockS = Double.NEGATIVE_INFINITY;
@@ -153,6 +154,12 @@ final class Stream {
       }
       refresh();
     }
+  }
+
+  void limitReads(double bytesPerS) {
+    pass();
+    mostDiskBytesPerS = bytesPerS > 0 ? bytesPerS : Double.POSITIVE_INFINITY;
+    refresh();
   }
 
   void refer(double bytesPerS) {
@@ -481,6 +488,9 @@ final class Stream {
     }
     memoryBytesPerS = payloadBytesPerS / compressor.packed();
     diskShare = diskShare();
+    if (!guestStopped() && payloadBytesPerS > 0) {
+      diskShare = Math.min(diskShare, mostDiskBytesPerS * diskPacked() / payloadBytesPerS);
+    }
     diskBytesPerS = diskShare * payloadBytesPerS / diskPacked();
     use = useNow();
     boolean pathClear = halls.network.passes(source.node, destination.node);

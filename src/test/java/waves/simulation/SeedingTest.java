@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import waves.KnownBug;
 import waves.audit.Audit;
 import waves.audit.RunEvidence;
 import waves.audit.Summary;
@@ -256,7 +255,6 @@ final class SeedingTest {
   }
 
   @Test
-  @KnownBug(value = "late-writes-pass-a-stores-limit", failsWith = "the store's reads")
   void theWritesThatAMoveCarriesKeepToTheStoresLimit() {
     double limitBytesPerS = 50 * Units.MB;
     World world = Drill.hall(1, vm -> vm.withDisks(new VmDisks("", 2L << 30, 20 * Units.MB)));

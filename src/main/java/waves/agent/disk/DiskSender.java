@@ -52,6 +52,7 @@ final class DiskSender implements Outflow {
   private static final Duration SEED_ROUND_EVERY = Duration.ofSeconds(1);
   private static final Duration MOVE_ROUND_EVERY = Duration.ofMillis(50);
 
+  private static final Duration MOVE_PACE_EVERY = Duration.ofMillis(5);
   private static final Duration ANSWER_WITHIN = Duration.ofSeconds(30);
   private static final Duration IDLE_EVERY = Duration.ofMillis(200);
 
@@ -221,8 +222,10 @@ final class DiskSender implements Outflow {
   }
 
   private void pace(int readBytes) throws IOException {
-    while (!reads.tryAcquire(readBytes, IDLE_EVERY)) {
-      rest(IDLE_EVERY);
+    // The limit ends with the order to stop, which must not have to wait for it.
+    Duration patience = moves ? MOVE_PACE_EVERY : IDLE_EVERY;
+    while (!hurried && !reads.tryAcquire(readBytes, patience)) {
+      rest(patience);
     }
   }
 

@@ -81,6 +81,9 @@ public interface HostEffects {
    */
   default void refer(Attempt attempt, double bytesPerS) {}
 
+  /** Until its guest is stopped, the attempt reads its disks no faster than this. 0 is no limit. */
+  default void limitReads(Attempt attempt, double bytesPerS) {}
+
   /** Says whether the order to stop is near, to a source whose progress has been unprepared. */
   default void prepareStop(Attempt attempt, boolean near) {}
 

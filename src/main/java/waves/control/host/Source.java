@@ -77,6 +77,7 @@ final class Source extends Side {
   private final CompressionMeter compression = new CompressionMeter();
   private boolean compressing;
   private double referBytesPerS;
+  private double diskBytesPerS;
 
   /** References have been allowed for all that was sent since the last progress. */
   private boolean referredThroughout;
@@ -138,6 +139,10 @@ final class Source extends Side {
       referBytesPerS = order.getReferBytesPerS();
       referredThroughout = referBytesPerS > 0 && (referredThroughout || !started);
       effects.refer(attempt, referBytesPerS);
+    }
+    if (order.getDiskBytesPerS() != diskBytesPerS) {
+      diskBytesPerS = order.getDiskBytesPerS();
+      effects.limitReads(attempt, diskBytesPerS);
     }
     if (step == Step.ASSIGNED && !primed && (order.getCopy() || order.getPrime())) {
       started = true;

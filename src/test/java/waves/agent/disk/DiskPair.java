@@ -86,6 +86,9 @@ final class DiskPair implements Closeable {
   /** Adds stores that are no folders, for the agents that are started from now on. */
   UnaryOperator<Folders> moreStores = UnaryOperator.identity();
 
+  /** The limit on the next streams' reads. 0 is none. */
+  double readBytesPerS;
+
   /** The data that the last stream has sent. */
   long sentBytes;
 
@@ -278,6 +281,7 @@ final class DiskPair implements Closeable {
    */
   void stream(long attempt, Workers.Task inPause) throws IOException {
     var sender = (DiskSender) source.send(transfer, attempt);
+    sender.limitReads(readBytesPerS);
     try (Closeable _ = sender::end) {
       var receiver =
           (DiskReceiver) destination.receive(transfer, attempt, sender.offer(), sender::heard);

@@ -67,6 +67,13 @@ final class SeedHazardsIT {
   }
 
   @Test
+  void aStopDoesNotWaitForTheLimitOnReads() throws IOException {
+    pair.readBytesPerS = 1;
+    pair.copy(2);
+    assertThat(pair.sentBytes).isGreaterThan(4096);
+  }
+
+  @Test
   void aDriveThatCopiesOnReadIsNotFilledWithItsBackingImage() throws IOException {
     Path overlay = overlay();
     bootWithDrive(overlay + ",copy-on-read=on");

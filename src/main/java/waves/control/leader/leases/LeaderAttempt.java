@@ -62,7 +62,7 @@ public final class LeaderAttempt implements AttemptView {
    */
   public boolean seeding;
 
-  /** For a transfer, how fast it may read its disks. 0 is no limit. */
+  /** How fast it may read its disks while its guest runs. 0 is no limit. */
   public double diskBytesPerS;
 
   /** The operator has paused it. */
@@ -181,6 +181,12 @@ public final class LeaderAttempt implements AttemptView {
         && reports.round() > 0
         && pace.stopBelowBytes() > 0
         && reports.remainingBytes() <= pace.stopBelowBytes() + leadBytes();
+  }
+
+  /** What is left, without the disks that a move may read only more slowly than its lease. */
+  double unpacedBytes() {
+    boolean isPaced = !seeding && diskBytesPerS > 0 && diskBytesPerS < leasedBytesPerS();
+    return remainingBytes() - (isPaced ? reports.progress().getDiskRemainingBytes() : 0);
   }
 
   /** Its lease, or less if it has been carrying less, or has yet to show that it can carry that. */

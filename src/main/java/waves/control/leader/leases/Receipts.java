@@ -54,7 +54,6 @@ public final class Receipts {
     boolean freed = false;
     for (LaneLease lane : flight.lease.lanes) {
       long heldBefore = lane.heldBytesPerS + lane.heldAllowanceBytes;
-      long excessBefore = lane.excessAllowanceBytes();
       if (report.getStreamClosed()) {
         lane.grantedBytesPerS = 0;
         dropAllowance(lane);
@@ -69,7 +68,6 @@ public final class Receipts {
       if (report.getRemainderCount() > 0) {
         keepRemainder(flight, lane, report);
       }
-      noteIfLate(flight, lane, excessBefore - lane.excessAllowanceBytes(), nowS);
       freed |= lane.heldBytesPerS + lane.heldAllowanceBytes < heldBefore;
     }
     if (flight.streaming()) {
@@ -81,17 +79,6 @@ public final class Receipts {
     flight.lease.unfinished |= freed;
     flight.lease.unlogged |= freed;
     return freed;
-  }
-
-  /** Bytes that were overdue, or outstayed their lowered allowance, may have landed at once. */
-  private static void noteIfLate(
-      LeaderAttempt flight, LaneLease lane, long freedBytes, double nowS) {
-    double promptS = lane.account.roundTrip.seconds() + Tuning.MOST_BURST_S;
-    boolean outstayed = nowS - lane.steadySinceS > promptS + flight.sender.roundTrip.seconds();
-    if (freedBytes > 0 && (outstayed || lane.wasHeldUp)) {
-      lane.account.links.forEach(link -> link.releasedLate(freedBytes));
-    }
-    lane.wasHeldUp = useOf(lane, flight.reports.progress()).getStalledS() > promptS;
   }
 
   /** Its source keeps to its remainder whatever it is granted, so no grant need be answered. */
@@ -145,7 +132,7 @@ public final class Receipts {
             : leasedBytesPerS;
     return flight.stage() == Stage.COPYING
         && !flight.lease.isYielding()
-        && flight.remainingBytes() > BUSY_S * flight.memoryBytesPerS(bytesPerS);
+        && flight.unpacedBytes() > BUSY_S * flight.memoryBytesPerS(bytesPerS);
   }
 
   /** A hypervisor that no longer says what is left is taken to have plenty. */

@@ -22,6 +22,9 @@ final class LeaderSeed {
   /** A seed counts as fresh for this long, however much its guest has written since. */
   private static final double JUST_FRESHENED_S = 30;
 
+  /** One turn may gain nothing only because it shared its storage with other seeds. */
+  private static final int MOST_VAIN_TURNS = 2;
+
   /** Compression is measured over at least so many bytes. */
   private static final double SAMPLE_BYTES = 1e6;
 
@@ -42,8 +45,15 @@ final class LeaderSeed {
   /** What it has put on the wire that the log has yet to be told. */
   double unloggedWireBytes;
 
+  /**
+   * While its VM waits for it, the most that it may lack for the move to begin. Infinite once its
+   * turns have stopped gaining, so that VMs which move together are all ready in the end.
+   */
+  double mayLackBytes = Double.POSITIVE_INFINITY;
+
   private TransferReport report = TransferReport.getDefaultInstance();
   private long incarnation;
+  private int vainTurns;
   private double failingSinceS = LeaderAttempt.NEVER;
   private double freshAtS;
   private double advancedAtS;
@@ -155,7 +165,13 @@ final class LeaderSeed {
     return report.getDestinationFailed();
   }
 
-  void freshened(double nowS) {
+  /** A turn is through, which may have left the copies lacking much less than before. */
+  void freshened(boolean gained, double nowS) {
+    vainTurns += gained ? 0 : 1;
+    if (leftBytes() <= mayLackBytes || vainTurns >= MOST_VAIN_TURNS) {
+      mayLackBytes = Double.POSITIVE_INFINITY;
+      vainTurns = 0;
+    }
     freshAtS = nowS;
   }
 
@@ -171,6 +187,7 @@ final class LeaderSeed {
   boolean isReady(long memoryBytes, double nowS) {
     return stage() == TransferReport.Stage.SEEDED
         && !hasFailed()
+        && leftBytes() <= mayLackBytes
         && (leftBytes() <= (double) memoryBytes || nowS - freshAtS < JUST_FRESHENED_S);
   }
 

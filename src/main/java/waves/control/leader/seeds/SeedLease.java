@@ -38,6 +38,7 @@ final class SeedLease {
   /** Its source's sent bytes at which the pass that it began with is through. */
   private double passEndBytes = Double.POSITIVE_INFINITY;
 
+  private final double leftAtStartBytes;
   private final SeedCeiling ceiling = new SeedCeiling();
   private Progress spanStart;
   private double spanStartS;
@@ -76,6 +77,7 @@ final class SeedLease {
             .build());
     openedAtS = nowS;
     chosenAtS = nowS;
+    leftAtStartBytes = seed.leftBytes();
     spanStart = seed.progress();
     spanStartS = nowS;
     packed = seed.packed();
@@ -152,6 +154,11 @@ final class SeedLease {
         && !seed.hasFailed()
         && flight.reports.sourceHeard()
         && (seed.leftBytes() == 0 || seed.progress().getSentBytes() >= passEndBytes);
+  }
+
+  /** Whether the copies lack so much less than when it began that another turn would gain too. */
+  boolean hasGained(LeaderSeed seed) {
+    return seed.leftBytes() < leftAtStartBytes / MoveReads.CATCH_UP;
   }
 
   boolean hasLostAnAgent() {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import waves.control.leader.grants.ReadLeases;
 import waves.control.leader.leases.Accounts;
 import waves.control.leader.leases.LeaderAttempt;
@@ -14,7 +15,6 @@ import waves.control.leader.leases.PathAccount;
 import waves.control.ledger.DiskRules;
 import waves.control.ledger.Fleet;
 import waves.control.ledger.Ledger;
-import waves.control.proto.DiskCopy;
 import waves.control.proto.Transfer;
 import waves.planner.work.Storage;
 import waves.site.HallPair;
@@ -27,7 +27,7 @@ final class SeedRates {
   private static final double LEAST_BYTES_PER_S = 1000;
 
   /** A read that began at this rate keeps the next waiting for well under a second. */
-  private static final double LEAST_READ_BYTES_PER_S = 100_000;
+  static final double LEAST_READ_BYTES_PER_S = 100_000;
 
   private enum Kind {
     PORT,
@@ -61,6 +61,10 @@ final class SeedRates {
             move.destination(),
             (limit, _) -> used.merge(limit, bytesPerS, Double::sum));
         takeLinks(move.halls(), bytesPerS);
+        for (Storage storage :
+            limitedStorage(move.attempt.getDisks(), move.source(), move.destination(), rules)) {
+          used.merge(limitOf(storage), MoveReads.usedBytesPerS(move), Double::sum);
+        }
       }
     }
   }
@@ -100,7 +104,6 @@ final class SeedRates {
     Host from = fleet.host(transfer.getSource());
     return claims(transfer, from, fleet.host(transfer.getDestination()), packed).stream()
         .filter(claim -> claim.limit.kind == Kind.DISKS || claim.limit.kind == Kind.STORE)
-        .filter(claim -> Double.isFinite(claim.mostBytesPerS))
         .mapToDouble(claim ->
             (claim.mostBytesPerS - othersBytesPerS(claim))
                 * claim.cost
@@ -120,10 +123,13 @@ final class SeedRates {
         : 0;
   }
 
-  /** What the transfers have been given of the storage. */
+  /** What the transfers and the moves have been given of the storage. */
   double usedBytesPerS(Storage storage) {
-    return used.getOrDefault(
-        new Limit(storage.shared() ? Kind.STORE : Kind.DISKS, storage.name()), 0.0);
+    return used.getOrDefault(limitOf(storage), 0.0);
+  }
+
+  private static Limit limitOf(Storage storage) {
+    return new Limit(storage.shared() ? Kind.STORE : Kind.DISKS, storage.name());
   }
 
   /** Counts bytes in place of rates, and returns how long the transfer's busiest limit needs. */
@@ -148,11 +154,8 @@ final class SeedRates {
   private Set<Claim> claims(Transfer transfer, Host from, Host to, double packed) {
     Set<Claim> claims = new HashSet<>();
     onTheWire(from, to, (limit, most) -> claims.add(new Claim(limit, most, 1)));
-    BiConsumer<Limit, Double> unpacked =
-        (limit, most) -> claims.add(new Claim(limit, most, 1 / packed));
-    for (DiskCopy disk : transfer.getDisksList()) {
-      onDisk(from, disk.getFromStore(), unpacked);
-      onDisk(to, disk.getStore(), unpacked);
+    for (Storage storage : limitedStorage(transfer, from, to, rules)) {
+      claims.add(new Claim(limitOf(storage), storage.bytesPerS(), 1 / packed));
     }
     return claims;
   }
@@ -167,12 +170,23 @@ final class SeedRates {
     }
   }
 
-  private void onDisk(Host host, String store, BiConsumer<Limit, Double> limited) {
+  /** The storage that a transfer reads or writes, and that has a limit. */
+  static List<Storage> limitedStorage(Transfer transfer, Host from, Host to, DiskRules rules) {
+    return transfer.getDisksList().stream()
+        .flatMap(disk ->
+            Stream.of(storage(from, disk.getFromStore(), rules), storage(to, disk.getStore(), rules)))
+        .filter(storage -> Double.isFinite(storage.bytesPerS()))
+        .distinct()
+        .toList();
+  }
+
+  private static Storage storage(Host host, String store, DiskRules rules) {
     if (store.isEmpty()) {
-      limited.accept(new Limit(Kind.DISKS, host.name()), host.disks().mostBytesPerS());
-    } else if (rules.stores().get(store) instanceof Store known && known.bytesPerS() > 0) {
-      limited.accept(new Limit(Kind.STORE, store), known.bytesPerS());
+      return new Storage(false, host.name(), host.disks().mostBytesPerS());
     }
+    return rules.stores().get(store) instanceof Store known && known.bytesPerS() > 0
+        ? new Storage(true, store, known.bytesPerS())
+        : new Storage(true, store, Double.POSITIVE_INFINITY);
   }
 
   private double takeLinks(HallPair halls, double wantedBytesPerS) {

@@ -232,6 +232,7 @@ public final class SeedScheduler {
     if (seeds.all().isEmpty() && leased.isEmpty()) {
       return;
     }
+    MoveReads.share(moves, ledger, reads);
     boolean held = ledger.controls().holds(epochMs);
     if (revision != ledger.revision() || held != wasHeld) {
       revision = ledger.revision();
@@ -263,9 +264,12 @@ public final class SeedScheduler {
   }
 
   private void enqueue(LeaderSeed seed, long epochMs, double nowS) {
-    if (seed.lease instanceof SeedLease lease && !lease.isClosing() && lease.isThrough(seed)) {
-      seed.freshened(nowS);
-      close(lease);
+    if (seed.lease instanceof SeedLease lease && !lease.isClosing()) {
+      seed.mayLackBytes = MoveReads.readWithinLimitsBytes(seed, ledger);
+      if (lease.isThrough(seed)) {
+        seed.freshened(lease.hasGained(seed), nowS);
+        close(lease);
+      }
     }
     Turn next = turn(seed, epochMs, nowS);
     Turn before = next == null ? turns.remove(seed) : turns.put(seed, next);
