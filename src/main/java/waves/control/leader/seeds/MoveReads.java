@@ -65,10 +65,10 @@ final class MoveReads {
    * How much of its disks a seed's move could read within the storage's limits, during the first
    * pass over its memory.
    *
-   * <p>It is infinite where the move should not wait for the seed to come so close: the limits leave
-   * the move its whole rate, or are below what the guest writes. So it is for a VM that is not due,
-   * for one with a window, and for a group's members, which fall behind while they wait for each
-   * other.
+   * <p>It is infinite where the move should not wait for the seed to come so close: the limits
+   * leave the move its whole rate, or are below what the guest writes. So it is for a VM that is
+   * not due, for one with a window, and for a group's members, which fall behind while they wait
+   * for each other.
    */
   static double readWithinLimitsBytes(LeaderSeed seed, Ledger ledger) {
     Fleet fleet = ledger.fleet();

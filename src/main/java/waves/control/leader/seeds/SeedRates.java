@@ -174,7 +174,8 @@ final class SeedRates {
   static List<Storage> limitedStorage(Transfer transfer, Host from, Host to, DiskRules rules) {
     return transfer.getDisksList().stream()
         .flatMap(disk ->
-            Stream.of(storage(from, disk.getFromStore(), rules), storage(to, disk.getStore(), rules)))
+            Stream.of(
+                storage(from, disk.getFromStore(), rules), storage(to, disk.getStore(), rules)))
         .filter(storage -> Double.isFinite(storage.bytesPerS()))
         .distinct()
         .toList();
