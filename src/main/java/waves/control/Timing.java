@@ -17,6 +17,9 @@ public final class Timing {
    */
   public static final double BOOST_CLEARANCE_S = 0.6;
 
+  /** How far back the leader of an overbooked link looks, and so must know the true time. */
+  public static final double TIMELINE_S = 1.25;
+
   /** The most seconds that a fast clock counts in a true one. More was a leap or a freeze. */
   public static final double MOST_PACE = 1.25;
 

@@ -139,9 +139,11 @@ final class SimulatedLane {
   }
 
   LaneReading read(double nowS) {
+    double gainedShare = stream.source.node.clockRate() - stream.destination.node.clockRate();
     return answers
         .read(carriedBytes - trail.bytes(nowS), earlierLanesBytes)
         .setLink(path)
+        .setClockGainS(Timing.TIMELINE_S * Math.max(0, gainedShare))
         .setExposedBytes(trail.bytes(nowS) + savedBytes)
         .setStalledS(Double.isNaN(blockedSinceS) ? 0 : nowS - blockedSinceS)
         .build();

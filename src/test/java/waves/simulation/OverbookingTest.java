@@ -2,7 +2,10 @@ package waves.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
+import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -119,6 +122,19 @@ class OverbookingTest {
     Drill drill = overbooked(0);
     drill.simulation.injector.inject(
         new Fault(0, action, Fault.Target.of(target), 6, null, amount));
+    drill.finish();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.2, 6", "0.2, 4", "0.04, 6"})
+  void sourcesWhoseClocksAreAsFastAsTheLeadersDoNotVouchForIt(double amount, int sources) {
+    Drill drill = overbooked(0);
+    List<Fault.Target> fast = Lists.newArrayList(Fault.Target.of(Fault.Kind.LEADER));
+    IntStream.range(0, sources).forEach(i -> fast.add(new Fault.Target(Fault.Kind.AGENT, "a" + i)));
+    for (Fault.Target target : fast) {
+      drill.simulation.injector.inject(
+          new Fault(0, Fault.Action.CLOCK_DRIFT, target, 6, null, amount));
+    }
     drill.finish();
   }
 

@@ -1,5 +1,7 @@
 package waves.agent.stream;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import waves.control.Timing;
 
 /**
@@ -9,6 +11,13 @@ import waves.control.Timing;
  * confirms it.
  */
 final class LaneClock {
+  private static final double MARK_EVERY_S = 0.05;
+
+  /** How much of the source's time had been given up as false, by this time of the lane's. */
+  private record Mark(double falseS, double atS) {}
+
+  private final Deque<Mark> marks = new ArrayDeque<>();
+
   /** The least that this clock has been ahead of the time in an ack, as that ack was read. */
   private double aheadS = Double.POSITIVE_INFINITY;
 
@@ -18,7 +27,39 @@ final class LaneClock {
 
   /** Until the first ack a lane sends only its handshake, which its allowance covers. */
   double sureShare() {
-    return Double.isFinite(aheadS) ? 1 / Timing.MOST_PACE : 1;
+    return hasHeard() ? 1 / Timing.MOST_PACE : 1;
+  }
+
+  boolean hasHeard() {
+    return Double.isFinite(aheadS);
+  }
+
+  /** Puts so much more of the source's time in doubt. */
+  void doubt(double seconds) {
+    behindS += seconds;
+    doubtedS += seconds;
+  }
+
+  /**
+   * What the source's clock has gained on the destination's in {@link Timing#TIMELINE_S}. A younger
+   * lane takes the pace that it has seen to hold for all of that.
+   */
+  double gainS() {
+    if (marks.isEmpty()) {
+      return 0;
+    }
+    Mark first = marks.getFirst();
+    double spanS = Math.max(MARK_EVERY_S, timeS(heardAtS) - first.atS);
+    return (behindS - doubtedS - first.falseS) * Math.max(1, Timing.TIMELINE_S / spanS);
+  }
+
+  private void mark(double timeS) {
+    if (marks.isEmpty() || timeS - marks.getLast().atS >= MARK_EVERY_S) {
+      marks.add(new Mark(behindS - doubtedS, timeS));
+    }
+    while (timeS - marks.getFirst().atS > Timing.TIMELINE_S + MARK_EVERY_S) {
+      marks.removeFirst();
+    }
   }
 
   /** The lane's time, at this time of the source's. */
@@ -38,6 +79,7 @@ final class LaneClock {
    *     clocks is a drift or a leap, and is forgotten.
    */
   double confirm(double destinationS, double tookS, double nowS) {
+    mark(timeS(nowS));
     double confirmedS = Math.clamp(destinationS + aheadS - timeS(nowS), 0, doubtedS(nowS));
     behindS += newlyDoubtedS(nowS) - confirmedS;
     doubtedS = Math.min(doubtedS(nowS) - confirmedS, tookS);

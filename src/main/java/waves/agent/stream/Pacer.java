@@ -216,8 +216,9 @@ final class Pacer {
   void confirm(double destinationS, double tookS, double nowS) {
     fill(nowS);
     double doubtedS = clock.doubtedS(nowS);
-    // A rate that has been lowered since may be another lane's by now.
-    double bytesPerS = doubtedS > 0 ? Math.min(withheldBytes / doubtedS, lease.bytesPerS()) : 0;
+    // A rate that has been lowered since may be another lane's by now, unless readings count it.
+    double mostBytesPerS = lease.base() == null ? lease.bytesPerS() : Double.POSITIVE_INFINITY;
+    double bytesPerS = doubtedS > 0 ? Math.min(withheldBytes / doubtedS, mostBytesPerS) : 0;
     double confirmedS = clock.confirm(destinationS, tookS, nowS);
     withheldBytes = bytesPerS * clock.doubtedS(nowS);
     gain(live(nowS) ? bytesPerS * confirmedS : 0, confirmedS <= LONGEST_TRUSTED_GAP_S, nowS);
@@ -237,6 +238,7 @@ final class Pacer {
     fill(nowS);
     return answers
         .read(settledBytes, earlierBytes)
+        .setClockGainS(clock.gainS())
         .setExposedBytes(unansweredBytes() + debtBytes + tokens + withheldBytes);
   }
 
@@ -259,23 +261,44 @@ final class Pacer {
   }
 
   private void fill(double nowS) {
+    double sureShare = sureShareOfGap(nowS - filledAtS);
     if (nowS >= lease.boostEndsAtS()) {
-      fillTo(Math.clamp(filledAtS, lease.boostEndsAtS(), nowS));
+      fillTo(Math.clamp(filledAtS, lease.boostEndsAtS(), nowS), sureShare);
       lease = lease.at(nowS);
     }
-    fillTo(nowS);
+    fillTo(nowS, sureShare);
   }
 
-  private void fillTo(double nowS) {
+  /**
+   * The leader of an overbooked link counts on a lane to earn no more than true time gives. So a
+   * gap, which may be a leap of the clock, earns one frame at once, and the rest when the
+   * destination's clock confirms it.
+   */
+  private double sureShareOfGap(double gapS) {
+    double frameS = marginBytes() / 2 / lease.bytesPerS();
+    if (lease.base() == null || !clock.hasHeard() || !(gapS > frameS)) {
+      return clock.sureShare();
+    }
+    double sureShare = Math.min(clock.sureShare(), frameS / gapS);
+    clock.doubt((clock.sureShare() - sureShare) * gapS);
+    return sureShare;
+  }
+
+  private void fillTo(double nowS, double sureShare) {
     boolean trusted = nowS - filledAtS <= LONGEST_TRUSTED_GAP_S;
     if (!trusted) {
       fallBehind(nowS);
     }
     double liveS = Math.min(nowS, lease.untilS()) - filledAtS;
     double leasedBytes = liveS > 0 ? liveS * lease.bytesPerS() : 0;
-    withheldBytes += (1 - clock.sureShare()) * leasedBytes;
+    withheldBytes += (1 - sureShare) * leasedBytes;
     filledAtS = Math.max(filledAtS, nowS);
-    gain(clock.sureShare() * leasedBytes, trusted, nowS);
+    gain(sureShare * leasedBytes, trusted, nowS);
+    if (lease.base() != null) {
+      double lostBytes = Math.max(0, withheldBytes - Math.max(0, headroom() - tokens));
+      withheldBytes -= lostBytes;
+      givenBytes += lostBytes;
+    }
   }
 
   private void gain(double bytes, boolean trusted, double nowS) {

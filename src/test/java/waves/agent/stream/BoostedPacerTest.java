@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.Random;
+import java.util.function.DoubleUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -13,6 +14,7 @@ import waves.control.proto.LaneReading;
 /** What a leader that overbooks a link counts on from each lane's bucket. */
 class BoostedPacerTest {
   private static final double STEP_S = 0.001;
+  private static final double FAST_BYTES_PER_S = 1e9;
 
   private final Pacer pacer = new Pacer(Double.NEGATIVE_INFINITY, 1);
 
@@ -43,6 +45,46 @@ class BoostedPacerTest {
   void noBoostReachesIntoTheEndOfItsLease() {
     pacer.renew(boosted(2000, 5, 1.5), 0);
     assertThat(pacer.tokens(1.4)).isCloseTo(900 + 250, within(1e-6));
+  }
+
+  /** The source's clock is so far ahead of true time, which the destination's keeps. */
+  private double sendUntil(double fromS, double toS, DoubleUnaryOperator aheadS) {
+    double beforeBytes = pacer.spentBytes();
+    for (double trueS = fromS; trueS < toS; trueS += STEP_S) {
+      double nowS = trueS + aheadS.applyAsDouble(trueS);
+      pacer.renew(fast(nowS), nowS);
+      pacer.spend(pacer.tokens(nowS));
+      pacer.confirm(trueS, STEP_S, nowS);
+      pacer.settle(pacer.unansweredBytes(), nowS);
+    }
+    return (pacer.spentBytes() - beforeBytes) / FAST_BYTES_PER_S;
+  }
+
+  private static Lease fast(double nowS) {
+    var base = new Lease.Base(FAST_BYTES_PER_S / 2, nowS + 0.1);
+    return new Lease(FAST_BYTES_PER_S, 0.05 * FAST_BYTES_PER_S, nowS + 1.5, base);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.015, 0.1, 0.3})
+  void aLeapOfItsClockEarnsNoMoreThanAFrame(double leapS) {
+    sendUntil(0, 1, _ -> 0);
+    assertThat(sendUntil(1, 1.1, _ -> leapS)).isBetween(0.098, 0.106);
+    assertThat(pacer.read(0, 1.1 + leapS).getClockGainS()).isGreaterThan(leapS - 0.006);
+  }
+
+  @Test
+  void aFreezeIsMadeUpForOnceTheDestinationConfirmsIt() {
+    sendUntil(0, 1, _ -> 0);
+    assertThat(sendUntil(1.04, 1.1, _ -> 0)).isCloseTo(0.1, within(0.003));
+    assertThat(pacer.read(0, 1.1).getClockGainS()).isCloseTo(0, within(0.001));
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.3, 3})
+  void aReadingSaysWhatItsClockHasGainedOnTheDestinations(double ageS) {
+    sendUntil(0, ageS, trueS -> 0.1 * trueS);
+    assertThat(pacer.read(0, 1.1 * ageS).getClockGainS()).isBetween(0.118, 0.135);
   }
 
   @ParameterizedTest

@@ -98,6 +98,9 @@ final class Boosts {
     }
     for (LaneReading reading : report.getReadingsList()) {
       if (isKept && flight.lease.lane(reading.getLink()) instanceof LaneLease lane) {
+        if (lane.targetBytesPerS > 0) {
+          sender.readings.hearClockGain(reading.getClockGainS(), nowS);
+        }
         lane.exposure.hearAnswers(reading, sender.clock, nowS);
         if (sender.readings.earliestS() > Session.LONG_AGO && nowS <= flight.lease.endsAtS) {
           lane.exposure.hearBound(reading, nowS - sender.readings.earliestS());
@@ -294,18 +297,19 @@ final class Boosts {
   }
 
   /**
-   * The most that the leader's clock has gained on true time, over the past that timelines keep.
-   * The freshest witness shows a leap at once. Most witnesses must agree on the rest, so that one
-   * whose own clock is fast cannot hide it.
+   * The most that the leader's clock has gained on true time, over the past that timelines keep. A
+   * witness is a source, corrected by its destinations, since any one of the two may be fast too.
+   * The freshest witness shows a leap at once, and most witnesses must agree on the rest.
    */
   private double clockGainS(double nowS) {
     double suddenS = Double.POSITIVE_INFINITY;
     List<Double> lastingS = new ArrayList<>();
     for (LeaderAttempt flight : flights) {
       Session witness = flight.sender;
-      suddenS = Math.min(suddenS, witness.clock.leaderGainS(0) + witness.silentS(nowS));
-      double gainS = witness.clock.leaderGainS(LinkTimeline.KEPT_S);
-      if (Double.isFinite(gainS) && witness.silentS(nowS) < Timing.REPORT_S) {
+      double ownGainS = witness.readings.clockGainS(nowS);
+      suddenS = Math.min(suddenS, witness.clock.leaderGainS(0) + ownGainS + witness.silentS(nowS));
+      double gainS = witness.clock.leaderGainS(LinkTimeline.KEPT_S) + ownGainS;
+      if (Double.isFinite(gainS)) {
         lastingS.add(gainS);
       }
     }

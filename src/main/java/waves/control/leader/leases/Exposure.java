@@ -120,7 +120,9 @@ public final class Exposure {
 
   /** Takes the bound of a reading that was made no longer ago than this. */
   void hearBound(LaneReading reading, double mostAgeS) {
-    bytes = Math.min(bytes, reading.getExposedBytes() + lane.peakBytesPerS() * mostAgeS);
+    double leastBytes = reading.getExposedBytes();
+    bytes =
+        Math.clamp(bytes, leastBytes, leastBytes + lane.peakBytesPerS() * Math.max(0, mostAgeS));
   }
 
   private void landed(double landedBytes, double atS) {

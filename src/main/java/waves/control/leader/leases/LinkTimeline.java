@@ -1,6 +1,7 @@
 package waves.control.leader.leases;
 
 import java.util.Arrays;
+import waves.control.Timing;
 
 /**
  * When bytes have landed on one link in one direction, each as late as it can have. From that and
@@ -11,7 +12,7 @@ final class LinkTimeline {
   static final double SLOT_S = 0.002;
 
   /** Any longer span is made of whole seconds and one span that is no longer than this. */
-  static final double KEPT_S = 1 + LinkAccount.BURST_SPAN_S;
+  static final double KEPT_S = Timing.TIMELINE_S;
 
   /** The most by which the leader's clock may have gained, for the kept past to be long enough. */
   static final double MOST_GAIN_S = 0.05;

@@ -2,6 +2,7 @@ package waves.control.leader.leases;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import waves.control.Timing;
 
 /**
  * The leader's calls on one source to read its lanes. A reading is no older than the call that it
@@ -23,6 +24,12 @@ public final class Readings {
   /** It has been called a second time in this period, because it answered late. */
   boolean wasRecalled;
 
+  /**
+   * What its clock had gained on a destination's, by the last report with a busy lane's reading.
+   */
+  private double clockGainS;
+
+  private double clockReadAtS = Session.LONG_AGO;
   private double answeredCallAtS = Session.LONG_AGO;
 
   /** Returns whether this grant is to be a call. */
@@ -47,6 +54,17 @@ public final class Readings {
     }
     isFresh |= answers;
     return answers;
+  }
+
+  /** Takes the gain that one lane of a report has seen. */
+  void hearClockGain(double gainS, double nowS) {
+    clockGainS = Math.max(gainS, nowS == clockReadAtS ? clockGainS : 0);
+    clockReadAtS = nowS;
+  }
+
+  /** What its clock has gained on its destinations', or infinity if it has not lately said. */
+  double clockGainS(double nowS) {
+    return nowS - clockReadAtS < Timing.REPORT_S ? clockGainS : Double.POSITIVE_INFINITY;
   }
 
   /** The earliest at which its latest report can have been made. */
