@@ -36,6 +36,7 @@ symptom. The folder [runs/](runs) has the [records of runs](#records-of-runs).
 | [eras](eras.md) | What happens when the log may have lost entries |
 | [losing-the-majority](losing-the-majority.md) | What an operator can do when most schedulers are lost |
 | [sick-nodes](sick-nodes.md) | Leaders that are slow but alive, and destinations that go silent |
+| [recovery](recovery.md) | Why a new or restarted leader was slow to land guests, and what each change gained |
 | [steadily-slow-log](steadily-slow-log.md) | How guests switch over when every commit is slow |
 | [api-floods](api-floods.md) | How a client that floods the API is held back |
 | [definitions](definitions.md) | How the guests' definitions outlive a dead host |
@@ -62,6 +63,7 @@ symptom. The folder [runs/](runs) has the [records of runs](#records-of-runs).
 | --- | --- |
 | [turns](turns.md) | When a guest is not stopped |
 | [preparing-the-stop](preparing-the-stop.md) | Why `checks/ceph` failed now and then, and the notice that a source gets before the order to stop |
+| [stalls-in-a-switchover](stalls-in-a-switchover.md) | Ten long pauses step by step, and why an overrun cannot keep its copy |
 | [large-switchovers](large-switchovers.md) | How a large group switches over within its downtime limit |
 | [admission-window](admission-window.md) | How many migrations may be open at once |
 | [agent-priority](agent-priority.md) | Which CPU priority the agent needs on a busy host |
@@ -75,6 +77,7 @@ symptom. The folder [runs/](runs) has the [records of runs](#records-of-runs).
 | [served-disks](served-disks.md) | Why a rack that serves a disk is not safe |
 | [ceph-clusters](ceph-clusters.md) | How a Ceph cluster and its machines are identified |
 | [evidence-for-safe](evidence-for-safe.md) | Which evidence the verdict "safe" rests on |
+| [use-marks](use-marks.md) | How a run that nobody watched is noticed |
 | [fresh-evidence](fresh-evidence.md) | Why every host must just have reported before storage counts as unused |
 | [program-runs](program-runs.md) | How the runs of a drain's `--when-empty` program are tracked |
 | [leftover-definitions](leftover-definitions.md) | When a second definition of a VM counts for nothing |
@@ -95,6 +98,8 @@ symptom. The folder [runs/](runs) has the [records of runs](#records-of-runs).
 | entry | subject |
 | --- | --- |
 | [leases](leases.md) | How bandwidth is granted, by leases and allowances |
+| [stalls](stalls.md) | How the links are kept full while hosts stall |
+| [sliding-lanes](sliding-lanes.md) | The design in which each lane makes up for its own stalls, which lost |
 | [two-clocks](two-clocks.md) | Why a stream is paced by both hosts' clocks |
 | [fast-clocks](fast-clocks.md) | What happens when the leader's clock runs fast |
 | [room](room.md) | How a link's free capacity is read from cached counters |
@@ -213,6 +218,8 @@ symptom. The folder [runs/](runs) has the [records of runs](#records-of-runs).
 | entry | subject |
 | --- | --- |
 | [where-the-time-goes](where-the-time-goes.md) | Where an evacuation's time goes, compared with the least that the hardware allows |
+| [full-links](full-links.md) | Where the time of the whole hall goes on thirteen machines |
+| [fast-links](fast-links.md) | Where the time goes on a link of 28 Gbps |
 | [whole-hall](whole-hall.md) | How a whole hall is measured on real agents |
 | [start-up](start-up.md) | How the program starts quickly |
 | [planning-speed](planning-speed.md) | How fast a region is planned and simulated |
@@ -229,6 +236,9 @@ symptom. The folder [runs/](runs) has the [records of runs](#records-of-runs).
 | [region-overload](region-overload.md) | A region's leader under a flood of events |
 | [region-across-machines](region-across-machines.md) | A region on separate machines |
 | [heavy-commands](heavy-commands.md) | How commands that concern many VMs are kept off the decision thread |
+| [commands-in-place](commands-in-place.md) | Why a `move` or a `cancel` changes the queue in place, with no new plan |
+| [client-shares](client-shares.md) | How one client's memory, connections and heavy commands are limited by their cost |
+| [listing-many-definitions](listing-many-definitions.md) | How a host lists a thousand shut-off VMs |
 
 ## How are the code and the manual laid out?
 
