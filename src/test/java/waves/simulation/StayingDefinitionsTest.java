@@ -1,5 +1,6 @@
 package waves.simulation;
 
+import waves.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -197,6 +198,20 @@ class StayingDefinitionsTest {
       drill.pass(i == 0 ? 6 : 1);
       assertThat(safeRacks()).doesNotContain("r0");
     }
+  }
+
+  @Test
+  @KnownBug(value = "left-vm-with-no-mark-runs-unseen", failsWith = "racks that are safe")
+  void aLeftVmWhoseAgentListsNoMarkIsInDoubtAfterATimeWithNoLeader() {
+    hasMarks = false;
+    define("a0", LOCAL);
+    survey();
+    leave();
+    evacuate();
+
+    through(Gap.NO_LEADER, true);
+
+    assertThat(safeRacks()).as("racks that are safe").doesNotContain("r0");
   }
 
   @Test
