@@ -29,15 +29,18 @@ final class ApiConnector extends ServerConnector {
 
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration IDLE_TIMEOUT_WHEN_FULL = Duration.ofSeconds(1);
-  private static final Duration BEFORE_REFUSAL = Duration.ofSeconds(1);
-  private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
+  private static final Duration BEFORE_REFUSAL = Duration.ofSeconds(30);
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(3);
+
+  /** What a handshake costs its address if it was only for a connection too many. */
+  private static final Duration WASTED_HANDSHAKE = Duration.ofMillis(100);
 
   private final ConnectionShares<SelectableChannel> shares =
       new ConnectionShares<>(MAX_CONNECTIONS, DescriptorBudget.PROCESS);
 
-  /** A handshake takes a few milliseconds of a processor. */
+  /** A handshake takes up to 12 ms of a processor. */
   private final ClientRate handshakes =
-      new ClientRate(150, Duration.ofSeconds(2), "handshakes", System::nanoTime);
+      new ClientRate(100, Duration.ofSeconds(3), "handshakes", System::nanoTime);
 
   ApiConnector(Server server, ConnectionFactory... protocols) {
     super(server, 1, 1, protocols);
@@ -69,10 +72,11 @@ final class ApiConnector extends ServerConnector {
       socket = tls.unwrap();
     }
     String client = ApiGate.client(context);
+    var connector = (ApiConnector) connection.getConnector();
+    var channel = (SocketChannel) socket.getTransport();
     // A follower's connections serve all its clients.
-    if (!ApiGate.isForwarded(context)
-        && !((ApiConnector) connection.getConnector())
-            .shares.claim((SelectableChannel) socket.getTransport(), client)) {
+    if (!ApiGate.isForwarded(context) && !connector.shares.claim(channel, client)) {
+      connector.handshakes.charge(addressOf(channel), WASTED_HANDSHAKE);
       context.header(Header.CONNECTION, "close");
       throw new HttpRefusal(
           HttpStatus.TOO_MANY_REQUESTS,
@@ -86,7 +90,7 @@ final class ApiConnector extends ServerConnector {
       return;
     }
     SocketChannel channel = listener.accept();
-    String address = channel.socket().getInetAddress().getHostAddress();
+    String address = addressOf(channel);
     Optional<Duration> wait =
         shares.admit(channel, address) ? handshakes.book(address, LONGEST_WAIT) : Optional.empty();
     if (wait.isEmpty()) {
@@ -102,6 +106,10 @@ final class ApiConnector extends ServerConnector {
   protected void doStop() throws Exception {
     super.doStop();
     shares.all().forEach(this::drop);
+  }
+
+  private static String addressOf(SocketChannel channel) {
+    return channel.socket().getInetAddress().getHostAddress();
   }
 
   private void serve(SocketChannel channel) {

@@ -49,6 +49,11 @@ final class ClientRate {
     spend(client, (long) ((double) bytes * SECOND_NANOS / ANSWER_BYTES_PER_S));
   }
 
+  /** Uses up so much more of the client's rate. */
+  synchronized void charge(String client, Duration cost) {
+    spend(client, cost.toNanos());
+  }
+
   /**
    * Gives back most of a turn that got no answer for want of a leader. The rest stays spent, or
    * such requests would have no limit.

@@ -64,7 +64,7 @@ final class ConnectionShares<C> {
    */
   synchronized boolean setAside(C connection) {
     closed(connection);
-    return descriptors.free(Use.CLIENT) > places
+    return descriptors.free(Use.CLIENT) > places - addressOf.size()
         && descriptors.tryTake(Use.CLIENT)
         && aside.add(connection);
   }
