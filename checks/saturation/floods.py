@@ -86,7 +86,7 @@ def posts(lab: Lab) -> dict[str, list[Flood]]:
 def floods(lab: Lab) -> Iterator[Flood]:
     """One or more for every route of the schedulers' own description. A new route that takes a body needs an entry."""
     def give_files(n: int) -> None:
-        rows = [{**row, "max_downtime_ms": DOWNTIME_MS + 10 + n} for row in lab.tables["vms"]]
+        rows = [{**row, "max_downtime_ms": DOWNTIME_MS + 10 + n % 1000} for row in lab.tables["vms"]]
         site = write_site(lab.folder / "changed", {**lab.tables, "vms": rows})
         lab.cli("flood", "evacuate", site, "--anyway", "--overwrite")
 
@@ -109,6 +109,7 @@ class Running:
     def __init__(self, lab: Lab, flood: Flood, leader: int) -> None:
         self.lab, self.flood, self.over = lab, flood, threading.Event()
         self.answers: Counter[int] = Counter()
+        self.runs_beside = 0
         self.numbers = itertools.count()
         self.threads = [threading.Thread(target=self.send, args=((leader + (n % 4 == 3)) % lab.count,), daemon=True)
                         for n in range(CONNECTIONS)]
@@ -135,10 +136,14 @@ class Running:
         line.close()
 
     def run_beside(self) -> None:
-        for n in itertools.takewhile(lambda _: not self.over.is_set(), itertools.count()):
-            if not self.flood.beside:
-                return
-            self.flood.beside(n)
+        while self.flood.beside and not self.over.is_set():
+            self.flood.beside(next(self.numbers))
+            self.runs_beside += 1
+
+    def served(self) -> int:
+        """How many requests have had a final answer, or how many runs beside them have ended."""
+        final = sum(count for status, count in list(self.answers.items()) if status not in (0, 307, 429, 503))
+        return min(final, self.runs_beside) if self.flood.beside else final
 
     def stop(self) -> None:
         self.over.set()

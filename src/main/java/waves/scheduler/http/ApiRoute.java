@@ -4,6 +4,7 @@ import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,12 @@ record ApiRoute(
 
   /** How many such requests may be in hand at once, and the memory that each reserves first. */
   record Cost(Quota places, Footprint footprint) {}
+
+  /**
+   * What a handler returns whose answer takes long to work out, though it is small. That work then
+   * waits for its client's turn, as encoding does.
+   */
+  record Deferred(Supplier<Object> answer) {}
 
   /** What a handler returns that has written its own response. */
   record Streamed() {}

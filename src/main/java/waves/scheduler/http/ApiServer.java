@@ -237,6 +237,8 @@ public final class ApiServer implements AutoCloseable {
         case byte[] backup -> EncodedAnswer.plain(backup);
         // The command has taken effect, so its answer waits for nothing.
         case Ack ack -> EncodedAnswer.plain(Json.MAPPER.writeValueAsBytes(ack));
+        case ApiRoute.Deferred later ->
+            answers.encode(context, out -> Json.MAPPER.writeValue(out, later.answer().get()));
         default -> answers.encode(context, out -> Json.MAPPER.writeValue(out, result));
       };
     }

@@ -2,7 +2,7 @@ package waves.scheduler.http;
 
 /**
  * The heap that a request's work takes at its height, for each VM and host of the site.
- * journal/client-shares.md has the measurements.
+ * journal/client-shares.md says what they rest on.
  */
 enum Footprint {
   /** It shares a cached answer with other readers, is small, or reserves its own room. */
@@ -11,6 +11,8 @@ enum Footprint {
   HISTORY(0),
   /** A record for each VM. */
   LISTING(800),
+  /** A record for each VM, another if a drain has it, and the report's own row. */
+  REPORT(1_500),
   /** The ledger's rows as one message, and that as text. */
   SNAPSHOT(1_500),
   /** A second ledger, or a plan. */

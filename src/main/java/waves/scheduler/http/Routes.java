@@ -48,7 +48,7 @@ final class Routes {
   private final Cost listings = new Cost(everyVm, Footprint.LISTING);
   private final Cost copies = new Cost(everyVm, Footprint.SNAPSHOT);
   private final Cost records = new Cost(everyVm, Footprint.LEDGER_OR_PLAN);
-  private final Cost pages = new Cost(new Quota(8, "reports"), Footprint.LISTING);
+  private final Cost pages = new Cost(new Quota(8, "reports"), Footprint.REPORT);
   private final Cost streams = new Cost(new Quota(32, "readers of events"), Footprint.NONE);
   private final Cost probes = new Cost(new Quota(64, "health checks"), Footprint.NONE);
   private final Cost joins = new Cost(new Quota(256, "hosts that join"), Footprint.NONE);
@@ -157,7 +157,7 @@ final class Routes {
             "The evacuation, the open drains of hosts and the latest that have ended.",
             reads,
             DrainStatus[].class,
-            _ -> leader.snapshotOfRacks().drains()),
+            _ -> new ApiRoute.Deferred(leader.snapshotOfRacks()::drains)),
         read(
             "/v1/disks",
             "Each seed, and each image that a move has set aside.",
