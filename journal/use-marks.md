@@ -29,5 +29,8 @@ A lost log or a changed disk leaves the answer open, and `UseSinceLogged` then s
 
 **Still assumed.** An agent that lists no mark has missed no run of a left VM, unless it restarted or was logged as silent. libvirt keeps its logs in its default folder, if that folder exists.
 
+**A longer search.** `NewestDataTest` was run once on 300 seeds of each kind, where CI runs 20, and 5 of the 600 histories failed. One passed after `NewRivals` was added.
+In three, the owner had just deleted the VM's newest copy, which made an old definition the newest before the leader had acted on that. In the last, a restored backup said that a live host was off. Those four were not fixed, and the search was not repeated.
+
 **Changed tests.** `ShutOffVmsTest` expected a left VM to keep its rack safe through a restart of an agent that only names it. That was the bug, so the restart has its own test, which expects no safe rack.
 Two tests of `StayingDefinitionsTest` that doubt a leftover after any gap now run with agents that list no marks.
