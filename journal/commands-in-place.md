@@ -20,7 +20,7 @@ A recording of the leader on the 13 machines had the same shares. The limit is t
 
 | option | verdict |
 | --- | --- |
-| **Check only the hosts of the VMs that the command names** | Kept. No check of a listing reads a goal. Hosts with shut-off VMs are still checked if the command has changed a drain, since a drain may leave such VMs. |
+| **Check only the hosts of the VMs that the command names** | Kept. No check of a listing reads a goal. Hosts with shut-off VMs are still checked if the command has changed a drain, since a drain may leave such VMs. A pause, a schedule, a budget or a cordon checks no other host. |
 | Let plans rest for a multiple of their cost, and so batch the commands | Kept only for the commands that do need a plan. Alone, it would delay `move --first` by seconds, and still have the collector copy a plan every few seconds. |
 | Use the side plans of very large clusters from 1,000 VMs on | Not built. A side plan gives up on a VM that talks to others, and calls for the main plan at once. Nearly every VM of `kestrel` talks. So very large clusters had the same cost. |
 | **Change the queue in place** (`Redirections`) | Kept. An amendment kept every other unit's place and hosts anyway, and put the changed unit first. |
@@ -45,6 +45,7 @@ The two changes were made together, and the profile tells their gains apart. The
 | the collector's pauses, s | 2.3 | 0.22 | the same |
 | the leader's cores; when calm | 1.62; 0.42 | 0.58; 0.37 | both |
 
+[The manual](../docs/performance.md#operators-commands-on-a-small-leader) has three runs of each on an idle machine, where the busy leader fell from 1.08-1.20 cores to 0.61-0.65. That machine's two cores were never saturated, so it shows no stall in either build.
 On the 13 machines the links then carried 90% of their budgets with commands and without. They had carried 70 to 80% with them.
 
 **The longest time without a landing is a poor measure.** With no command and no read, `kestrel` at `--shrink 20` goes 5 to 8 s without one, while the links are 99% full, because a large group lands all at once.

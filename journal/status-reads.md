@@ -126,3 +126,32 @@ Young collections took 3 to 34 ms, and are part of those figures. The guess had 
 | Make a status a few times a second while nobody polls | Kept. A read costs what has changed since the last one, so the first after a quiet spell paid for everything. With 100,000 VMs and no agents, on four crowded cores, a restarted scheduler's first status 5 s after it began to lead took 1.8, 3.2 and 1.4 s at 6fdf9746, and 0.21, 0.23 and 0.20 s now. |
 
 Nothing here was timed at 1,000,000 VMs.
+
+## Reads that swept the hosts
+
+At 1,000,000 VMs, single reads took 0.2 to 1 s after a burst of new guests and after failovers. Profiles of that state named three causes, and one at 100,000 VMs a fourth.
+
+| cause | share of the decision thread | change |
+| --- | --- | --- |
+| Every read ran the whole `ListingCheck.compare` for each host that had a new guest | 26 to 43% | A read looks only at the guests that the ledger does not have on that host, and at paused ones. Both callers share `ListingCheck.newcomers`. |
+| `WarmReads` left its time on the decision thread out of its rest | 14 to 18% | It counts that, and the wait for the thread. |
+| `Launcher.isShutOutByOthers` counted all groups for each unit | 14 to 19% | It counts once for each kind of unit, until one starts. |
+| Every read of racks went over all agents for shut-off definitions | 13%, at 100,000 VMs | The ledger lists the hosts that have any. |
+
+`KeptHostFactsTest` holds the first to a fresh reading, and found [a stray that was never shown](bugs/second-copy-booted-during-a-move-is-not-shown.md). No test counts the work of these four, and they were not timed one by one.
+
+**The aim of 25 ms at 100,000 VMs is still missed, and these changes did not move it.** `REGION=100000,1800 PHASE_S=12 bench/ten-times --region` ran on 22 idle cores, three times each in turn.
+
+| `status`, ms | 039c8988 | a5c98834 |
+| --- | --- | --- |
+| first 12 s, p99 | 185, 115, 118 | 181, 154, 104 |
+| next 12 s, p99 | 94, 79, 56 | 71, 76, 90 |
+| next 12 s, median | 36, 32, 26 | 29, 31, 28 |
+
+The median alone is past the aim. A recording of 20 s on four crowded cores shows what stands in the way:
+
+- The decision thread was busy for 38% of the time, and a read waits for it twice. It had 24 stretches of work of 20 to 64 ms. The longest adopted a plan and counted its queue, and most others were listings to check, or a look along the lines of 25 drains.
+- The collector stopped the leader 36 times, for 5 to 21 ms. That is 2% of the time, so it falls within the slowest 1% of reads.
+- The request's own thread has no one large cost. A fifth is the tally of VMs, a third the rows of the drains, and a sixth the JSON.
+
+So no cheaper read can meet the aim. Reads would need a ledger and a thread of their own, and a collector that pauses less. Without drains and churn, and with few landings, `bench/operators` had a median of 18 ms and a p99 of 45 ms on two cores.

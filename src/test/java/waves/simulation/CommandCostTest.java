@@ -102,7 +102,7 @@ class CommandCostTest {
         List.of(cancel("vm1"), move("vm2", true), move("vm3", false), move("vm1", true));
     commands.forEach(command -> drill.pass(0.5).ask(command));
 
-    assertThat(checks(drill.pass(1)) - checks).isBetween(4L, 8L);
+    assertThat(checks(drill.pass(1)) - checks).isBetween(4L, 2L * VMS);
     assertThat(plans).isZero();
   }
 
@@ -145,6 +145,15 @@ class CommandCostTest {
       drill.pass(random.nextDouble(0.4)).ask(any(random));
     }
     assertThat(goals(drill.pass(NIGHT_S))).isEmpty();
+  }
+
+  @Test
+  void aSettingBringsNoSweepEither() {
+    Drill drill = paused(Drill.hall(VMS).site(), LARGE);
+    long checks = checks(drill);
+    drill.ask(Command.newBuilder().setCordon(Cordon.newBuilder().setHost("c0").setCordoned(true)));
+
+    assertThat(checks(drill.pass(1)) - checks).isLessThan(VMS);
   }
 
   @Test

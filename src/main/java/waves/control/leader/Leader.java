@@ -2,6 +2,7 @@ package waves.control.leader;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -102,6 +103,16 @@ public final class Leader {
 
   /** How long a heavy command waits for a switchover that a fault has hit. */
   private static final double COMMAND_PATIENCE_S = 1;
+
+  /** The commands that change nothing with which a host's listing is compared. */
+  private static final Set<Command.BodyCase> SETTINGS =
+      EnumSet.of(
+          Command.BodyCase.SET_PAUSED,
+          Command.BodyCase.SET_SCHEDULE,
+          Command.BodyCase.SET_BUDGET,
+          Command.BodyCase.ALLOW_STAGING,
+          Command.BodyCase.CORDON,
+          Command.BodyCase.REVOKE);
 
   private final long term;
   private final Ledger ledger;
@@ -234,6 +245,7 @@ public final class Leader {
     }
     followRevision(
         named
+            || SETTINGS.contains(entry.getCommand().getBodyCase())
             || entry.getCommand().hasDrain()
             || entry.getCommand().hasSteerDrain()
             || entry.hasReconcile()

@@ -131,7 +131,7 @@ public final class Prover {
     outbox.submit(
         Entry.newBuilder().setProof(proof),
         (_, atS) -> {
-          speed.steady.committed(atS - nowS, alone, atS);
+          speed.steady.committed(speed.committed(atS), alone, atS);
           proved(requests, lanes, reads, atS);
         });
   }
@@ -139,7 +139,6 @@ public final class Prover {
   private void proved(
       List<Request> requests, List<LaneLease> lanes, List<DoubleConsumer> reads, double nowS) {
     inFlight = false;
-    speed.committed(nowS);
     for (Request request : requests) {
       if (request.session().incarnation == request.incarnation()) {
         request.session().proved = request.ask();

@@ -180,14 +180,20 @@ public final class StopGate {
         || !isLogSlow(deferral.limitS, nowS)) {
       return null;
     }
+    String advice =
+        log.isLeaderToBlame(nowS)
+            ? "Most of that time is spent waiting for the leader's own decision thread, so the"
+                + " disks are not at fault. Give the leader more CPU, or send it fewer commands and"
+                + " reads"
+            : "Check the schedulers' disks and CPUs with `waves replicas`. If only the leader is"
+                + " slow, restart it, so that another scheduler leads";
     return ("no guest has switched over for %.0f s, because the leader's commits take up to %.0f"
-            + " ms, which is too long for a downtime limit of %.0f ms. Check the schedulers'"
-            + " disks and CPUs with `waves replicas`. If only the leader is slow, restart it,"
-            + " so that another scheduler leads")
+            + " ms, which is too long for a downtime limit of %.0f ms. %s")
         .formatted(
             nowS - deferral.sinceS,
             1000 * log.fearedS(deferral.limitS, nowS),
-            1000 * deferral.limitS);
+            1000 * deferral.limitS,
+            advice);
   }
 
   double commitS(double nowS) {
