@@ -8,8 +8,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.DoubleStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import waves.KnownBug;
 import waves.audit.evidence.Event;
@@ -264,10 +268,18 @@ class LinkLimitsTest {
     assertThat(carriedGbps(drill.pass(2), 2)).isGreaterThan(7.5);
   }
 
+  /** The seeds shift the leader's rounds against the cut. */
+  private static List<Arguments> shortCuts() {
+    return LongStream.rangeClosed(1, 12)
+        .boxed()
+        .flatMap(seed -> DoubleStream.of(0.2, 0.46, 0.7).mapToObj(cutS -> Arguments.of(cutS, seed)))
+        .toList();
+  }
+
   /** Three moves hand the room to three others, while a cut holds what they have sent. */
   @ParameterizedTest
-  @ValueSource(doubles = {0.2, 0.46, 0.7})
-  void ratesThatChangeHandsInAShortCutLandNoMoreThanTenantsMustBear(double cutS) {
+  @MethodSource("shortCuts")
+  void ratesThatChangeHandsInAShortCutLandNoMoreThanTenantsMustBear(double cutS, long seed) {
     var second = new AtomicBoolean();
     Parts inTurns =
         cluster ->
@@ -287,7 +299,7 @@ class LinkLimitsTest {
     var tenants = Steps.constant(new LinkLoad(40 * Units.GBPS, 16 * Units.GBPS));
     Site site = ofLargeGuests(6).site();
     var world = new World(site, Map.of(), Map.of("link", tenants), List.of(), List.of());
-    Drill drill = new Drill(world, inTurns, 0.045).evacuate().pass(10);
+    Drill drill = new Drill(world, new Setup(seed, 3, 1, 1, inTurns).apart(0.045)).evacuate().pass(10);
 
     drill.ledger().attempts().all().stream()
         .map(Attempt::getDestination)

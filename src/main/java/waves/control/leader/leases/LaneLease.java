@@ -47,6 +47,9 @@ public final class LaneLease {
   /** Its path's budget when it last came to hold more. */
   public long raisedUnderBytesPerS;
 
+  /** By its last report, an answer was overdue. */
+  boolean wasHeldUp;
+
   boolean dialled;
   double leasedSinceS = Double.POSITIVE_INFINITY;
   double avoidUntilS = Session.LONG_AGO;
@@ -77,6 +80,11 @@ public final class LaneLease {
   /** The highest rate that its source may be using. */
   long peakBytesPerS() {
     return Math.max(heldBytesPerS, heldBoostBytesPerS);
+  }
+
+  /** What it still holds of an allowance that has been lowered. */
+  long excessAllowanceBytes() {
+    return Math.max(0, heldAllowanceBytes - wantedAllowanceBytes);
   }
 
   void holdAllowance(long bytes) {

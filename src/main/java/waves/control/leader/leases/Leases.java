@@ -311,7 +311,7 @@ public final class Leases {
             > ALLOWANCE_SLACK * Math.min(fitting, window.marginBytes(lane.targetBytesPerS))) {
           lane.wantedAllowanceBytes = fitting;
         }
-        long excessBytes = Math.max(0, lane.heldAllowanceBytes - lane.wantedAllowanceBytes);
+        long excessBytes = lane.excessAllowanceBytes();
         boolean stranded = !flight.able() || nowS - lane.steadySinceS > DRAINING_S;
         long sentBytes = lane.mostBytesInASecond();
         long repliesBytesPerS = ReplyRate.bytesPerS(sentBytes, lane.account.mtu, tuning);

@@ -3,6 +3,7 @@ package waves.control.leader.leases;
 import com.google.common.primitives.Longs;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
+import waves.control.Timing;
 import waves.control.Tuning;
 import waves.site.Hop;
 
@@ -110,6 +111,10 @@ public final class LinkAccount extends Gauge {
   private final RecentMaximum heldPeak = new RecentMaximum(HELD_PEAK_S);
   private final RecentMaximum wantedPeak = new RecentMaximum(WANTED_PEAK_S);
   private final RecentMaximum repliesPeak = new RecentMaximum(HELD_PEAK_S);
+
+  /** Allowances beyond what was needed, whose bytes may have landed together just now. */
+  private final RecentMaximum landedLate = new RecentMaximum(BURST_SPAN_S + Timing.TICK_S);
+
   private double reviewedAtS = Session.LONG_AGO;
 
   /** Since the last review. */
@@ -142,6 +147,7 @@ public final class LinkAccount extends Gauge {
     long peakBytes = Longs.max(heldPeak.value(), wantedPeak.value(), wantedAllowanceBytes);
     long step = Math.max(1, (long) (RESERVE_STEP * hop.link().bytesPerS()));
     long reserve = Math.ceilDiv(peakBytes, step) * step;
+    landedLate.pass(passedS);
     repliesPeak.pass(passedS);
     repliesPeak.note(sendingBytesPerS > 0 ? repliesBytesPerS : 0);
     unsparedBytesPerS = budgetBytesPerS - (long) (tuning.spareShare() * budgetBytesPerS);
@@ -264,10 +270,21 @@ public final class LinkAccount extends Gauge {
    * whole second of its room.
    */
   private double wayForStrandedBytesPerS(double roomBytesPerS, double spareBurstBytes) {
-    long excessBytes = Math.max(strandedBytes, heldAllowanceBytes - neededAllowanceBytes);
+    long excessBytes = Longs.max(strandedBytes, heldAllowanceBytes - neededAllowanceBytes, landedLate.value());
     double forBurst = Math.max(0, excessBytes - spareBurstBytes) / BURST_SPAN_S;
     return Math.min(
         forBurst, Math.max(MOST_STRANDED_SHARE * roomBytesPerS, (double) strandedBytes));
+  }
+
+  /**
+   * A lane has let go of so many bytes that were held up. The rates go on making way for them until
+   * the span in which they landed is over.
+   */
+  void releasedLate(long bytes) {
+    if (isBoosted) {
+      return; // The rates under the boosts leave room for every allowance.
+    }
+    landedLate.note(Math.max(strandedBytes, heldAllowanceBytes + bytes - neededAllowanceBytes));
   }
 
   /** Whether stranded bytes take half of its room or more. */

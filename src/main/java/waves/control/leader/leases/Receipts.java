@@ -54,6 +54,7 @@ public final class Receipts {
     boolean freed = false;
     for (LaneLease lane : flight.lease.lanes) {
       long heldBefore = lane.heldBytesPerS + lane.heldAllowanceBytes;
+      long excessBefore = lane.excessAllowanceBytes();
       if (report.getStreamClosed()) {
         lane.grantedBytesPerS = 0;
         dropAllowance(lane);
@@ -68,6 +69,7 @@ public final class Receipts {
       if (report.getRemainderCount() > 0) {
         keepRemainder(flight, lane, report);
       }
+      noteIfLate(flight, lane, excessBefore - lane.excessAllowanceBytes(), nowS);
       freed |= lane.heldBytesPerS + lane.heldAllowanceBytes < heldBefore;
     }
     if (flight.streaming()) {
@@ -79,6 +81,16 @@ public final class Receipts {
     flight.lease.unfinished |= freed;
     flight.lease.unlogged |= freed;
     return freed;
+  }
+
+  /** Bytes that were overdue, or outstayed their lowered allowance, may have landed at once. */
+  private static void noteIfLate(LeaderAttempt flight, LaneLease lane, long freedBytes, double nowS) {
+    double promptS = lane.account.roundTrip.seconds() + Tuning.MOST_BURST_S;
+    boolean outstayed = nowS - lane.steadySinceS > promptS + flight.sender.roundTrip.seconds();
+    if (freedBytes > 0 && (outstayed || lane.wasHeldUp)) {
+      lane.account.links.forEach(link -> link.releasedLate(freedBytes));
+    }
+    lane.wasHeldUp = useOf(lane, flight.reports.progress()).getStalledS() > promptS;
   }
 
   /** Its source keeps to its remainder whatever it is granted, so no grant need be answered. */
