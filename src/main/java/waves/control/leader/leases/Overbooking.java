@@ -45,10 +45,15 @@ final class Overbooking {
   private static final double TRIAL_S = 4;
 
   /** It ends after two trials that carry less than plain leases did, or one below this share. */
-  private static final double FAR_WORSE_SHARE = 0.9;
+  private static final double FAR_WORSE_SHARE = 0.85;
 
-  /** Plain leases that carried less may have had a bad moment, such as a cold start. */
-  private static final double LEAST_PLAIN_SHARE = 0.7;
+  /**
+   * Plain leases are taken to carry this share, unless they have lately been seen not to. A
+   * leader's first figure does not count, since it may be of a cold start.
+   */
+  private static final double USUAL_PLAIN_SHARE = 0.82;
+
+  private static final double PLAIN_SHARE_KEPT_S = 120;
 
   /** Hosts are calm if no more than this share of the readings show a stall. */
   private static final double CALM_SHARE = 0.005;
@@ -78,7 +83,8 @@ final class Overbooking {
   private double changedAtS;
   private double restS = FIRST_REST_S;
   private double restsUntilS;
-  private double plainShare;
+  private double plainShare = Double.NaN;
+  private double plainShareLapsesAtS;
 
   private double boostedBytes;
   private double boostedBytesPerS;
@@ -137,7 +143,8 @@ final class Overbooking {
       change(State.OFF);
     } else if (state == State.OFF && losesMuch && timeS >= restsUntilS) {
       if (isPossible() && isNear() && isAnyFull()) {
-        plainShare = Math.max(LEAST_PLAIN_SHARE, carriedShare(nowS));
+        plainShareLapsesAtS = Double.isNaN(plainShare) ? timeS : timeS + PLAIN_SHARE_KEPT_S;
+        plainShare = carriedShare(nowS);
         factor = FIRST_FACTOR;
         change(State.ON);
       }
@@ -219,10 +226,11 @@ final class Overbooking {
       end(FIRST_REST_S);
     } else if (++trialReviews * REVIEW_S >= TRIAL_S) {
       boolean failedBefore = failed;
-      failed = carriedShare(nowS) < plainShare;
+      double rivalShare = Math.max(plainShare, timeS < plainShareLapsesAtS ? 0 : USUAL_PLAIN_SHARE);
+      failed = carriedShare(nowS) < rivalShare;
       if (stalledReadings <= CALM_SHARE * readings
           || (failed && failedBefore)
-          || carriedShare(nowS) < FAR_WORSE_SHARE * plainShare) {
+          || carriedShare(nowS) < FAR_WORSE_SHARE * rivalShare) {
         end(restS);
         restS = Math.min(2 * restS, LONGEST_REST_S);
       } else {
