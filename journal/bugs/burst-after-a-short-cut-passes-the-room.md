@@ -11,6 +11,6 @@ The span that held the burst was not over. Whether a test saw it depended on whe
 (`LinkAccount.releasedLate`). Going by the time alone left 138 failures: with a distant leader, a cut of 0.2 s looks like an ordinary handover.
 With the lane's own word that an answer was overdue, the most in 1,200 cases is 818 MB.
 
-**Test.** `LinkLimitsTest.ratesThatChangeHandsInAShortCutLandNoMoreThanTenantsMustBear` now runs twelve seeds. Six of its 36 cases failed before.
+**Test.** `LinkLimitsTest.norDoTheyWheneverTheLeadersNextRoundFalls` runs the same scene with twelve seeds. Six of its 36 cases failed before.
 
 **Cost.** None without a cut or a stall: 599 VMs simulate to the same four decimals at round trips of 0, 10, 30 and 50 ms. With one, the link idles for as long as the late bytes took.

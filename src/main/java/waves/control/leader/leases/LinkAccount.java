@@ -270,7 +270,8 @@ public final class LinkAccount extends Gauge {
    * whole second of its room.
    */
   private double wayForStrandedBytesPerS(double roomBytesPerS, double spareBurstBytes) {
-    long excessBytes = Longs.max(strandedBytes, heldAllowanceBytes - neededAllowanceBytes, landedLate.value());
+    long excessBytes =
+        Longs.max(strandedBytes, heldAllowanceBytes - neededAllowanceBytes, landedLate.value());
     double forBurst = Math.max(0, excessBytes - spareBurstBytes) / BURST_SPAN_S;
     return Math.min(
         forBurst, Math.max(MOST_STRANDED_SHARE * roomBytesPerS, (double) strandedBytes));

@@ -84,7 +84,8 @@ public final class Receipts {
   }
 
   /** Bytes that were overdue, or outstayed their lowered allowance, may have landed at once. */
-  private static void noteIfLate(LeaderAttempt flight, LaneLease lane, long freedBytes, double nowS) {
+  private static void noteIfLate(
+      LeaderAttempt flight, LaneLease lane, long freedBytes, double nowS) {
     double promptS = lane.account.roundTrip.seconds() + Tuning.MOST_BURST_S;
     boolean outstayed = nowS - lane.steadySinceS > promptS + flight.sender.roundTrip.seconds();
     if (freedBytes > 0 && (outstayed || lane.wasHeldUp)) {
