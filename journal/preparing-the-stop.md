@@ -64,6 +64,21 @@ Each was given up 18 s after its copy began, so the leader had most likely waite
 On starved cores a catch-up and its probe take longer than the rest of 1 s and the probe's 2 s, so two members are seldom prepared at the same time. The notice then makes each retry 15 s dearer.
 The next thing to try is a rest that lasts as long as the slowest member's catch-up.
 
+## The starved pair, traced
+
+The whole check was run on two cores, with a line printed at each round, probe and notice. That is far more starved than CI, and the pair never moved. The trace showed four faults.
+
+| what the trace showed | change |
+| --- | --- |
+| The notice was withdrawn six times in 14 s, since the pair was unfit to stop for over a second whenever a round was under way. One source lost its rest 0.3 s after it had begun, and started over. | A notice stands for 15 s. |
+| The leader's 15 s ran out while the rounds were still shrinking, from 18 s to 7 and 5. The order came in a round of 11 s, so the guest never stopped, and lost its copy all the same. | The 15 s do not run while a source that has never been prepared is still sending disk data. |
+| A probe took 1.5 to 3 s, and the next began only once the last was 2 s old. So each source failed that test about half of the time. | The next probe begins early by twice the last one's length. |
+| A rest of 1 s was followed by at least two rounds. | One round will do, and the rest lasts for 1.25 rounds if that is longer than 1 s. |
+
+CEPH
+
+The tests are `StopNoticeRulesTest`, `StorageCheckTest` and `RoundCadenceTest`. On starved hosts the probes now follow each other with no gap, for as long as the notice stands.
+
 ## Not changed
 
 - A retry still costs about 12 s, mostly in some 50 runs of `rbd` to rename, check and open the copies, and in the memory's new copy.

@@ -40,3 +40,23 @@ The newer commit ran six labs side by side and the older two. The machine's host
 | | 0a6a8ed1 | 2, 6, 5 | 27.1, 24.8, 29.9 | 1, 1, 1 | 310, 310, 340 |
 
 On slow disks two to three times as many guests land, and 6 of 61 pauses passed the limit where 14 of 23 did, if all the long ones fell within the fault. The six were not traced.
+
+## Holding back every entry
+
+The pauses that were left were traced later. Each had a commit of about 325 ms, which is three syncs. There were two causes.
+
+- A lull held back only proofs. The rate that a stopped guest hands on admits the next migration, and that entry began a sync just ahead of the commit. Settlements and commands did the same.
+- Often no lull was taken at all. A log that is busy with switchovers has few lone proofs, so it could not be shown to be steady. It then passed as "usually this slow", and two guests stopped at once.
+
+The table above says that no entry may overtake another. That is true only once an entry has been decided. `SubmittedEntries` now holds entries before they are decided, so to overtake them is as if their causes had come later.
+A lull is also taken whenever the last three lone proofs each took over a quarter of the limit, and entries have been seen to queue.
+
+The runs are `bench/lab-night` on 5 hosts of `kestrel`, with `--shrink 4 --schedulers 3 --scale 1024`, on five cores. From the third second on, a preloaded library delayed every sync by 110 ms. Each run has 67 switchovers.
+
+| | pauses past 300 ms | median, ms | longest, ms | time, s |
+| --- | ---: | ---: | ---: | ---: |
+| 039c8988 | 6 | 231 | 365 | 56.4 |
+| every entry is held back in a lull; two runs | 5, 4 | 146, 145 | 390, 348 | 53.9, 53.3 |
+| and a lull is taken on any log that slow | 0 | 142 | 174 | 53.3 |
+
+**Cost.** On such a log a command waits for up to 0.6 s more, and guests switch over one unit at a time.

@@ -1,6 +1,6 @@
 # A quiet pair under libvirt needs a second attempt
 
-**Open. Found by** a lab of two idle, emulated Linux guests in one group, with a pause limit of 300 ms, on five cores of a busy machine. Every first attempt of eight was given up.
+**Open in part. Found by** a lab of two idle, emulated Linux guests in one group, with a pause limit of 300 ms, on five cores of a busy machine. Every first attempt of eight was given up.
 
 **Cause.** A first attempt has about 160 ms from the order to stop until it is ready, and a second 215. A trace showed two costs.
 
@@ -17,9 +17,12 @@ Beside those, a warm switchover takes 150 to 160 ms there, in calls to libvirt. 
 **Tried.** The source and the leader were made to count from the real stop. One idle pair under system libvirt, on three cores of a busy machine, then took 1, 2 and 2 attempts in three runs.
 Without that it took 2 and 2, and once was in its third after 20 s. So it is no cure, and it leaves less for the resume, which takes 100 ms here. It was not kept. Of six pairs at once, none moved in 50 s either way.
 
-**Not tried.** The checks before the stop could be a step of their own, which the leader orders first. That would gain the same time.
-The disks' work before the stop [now is such a step](../preparing-the-stop.md). libvirt's checks are not, since they guard the very moment of the stop.
+**Kept since.** A guest may now stand for a first attempt's time from when the hypervisor is told to stop it, if that ends later than the order's own time. So the checks cost a first attempt nothing.
+A retry gets no more than before, which leaves the resume its time. The libvirt driver dated the stop by the answer to its call, which comes after the disks are flushed. It now dates it by the call, so reported pauses are longer by that wait.
+The disks' work before the stop [is a step of its own](../preparing-the-stop.md). libvirt's checks are not, since they guard the very moment of the stop.
 
-**Test.** `HostAgentTest.theChecksBeforeAStopDoNotCountAgainstItsPause` is expected to fail. It shows only that part of the cause.
+**What is left.** A switchover that needs over half of its limit after the stop still takes a second attempt. So does one whose checks alone outlast the order's time.
+
+**Tests.** `HostAgentTest.theChecksBeforeAStopDoNotCountAgainstItsPause`, and `StopGateNightTest.aPairWhoseHypervisorsAreSlowToStopItMovesAtItsFirstAttempt`.
 
 A pair also failed once at 35 Mbps with a limit of 5 s. One member was ready over a second before the other was given up, and a stopped group's rates do not change. One lab with those settings did not repeat it.

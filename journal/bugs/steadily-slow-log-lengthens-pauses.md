@@ -5,8 +5,9 @@
 **How it showed.** With syncs of 110 ms, 15 of 49 pauses passed the limit in one run and 16 of 48 in another. The longest was 370 ms. With 80 ms, none did in one run and one in another, and with no fault none did.
 The machine was crowded in all of these runs, which may account for part of it. No guest was harmed.
 
-**Likely cause.** `LogSpeed` accepts a steady log whose commits take up to 0.7 of the limit. But a commit that arrives during a sync waits for two, so a log that has lately committed in 110 ms can take 220 ms for the one that a pause holds. This was not traced.
+**Cause.** A commit that arrives during a sync waits for that one and for its own, and sometimes for a third. A first fix stopped guests only in a lull of the log, which left one pause in ten past the limit.
+That lull held back only proofs, and was taken only on a log that could be shown to be steady.
 
-**Open in part.** About one pause in ten still passes the limit. A guest stops only in a lull of such a log. [The decision](../steadily-slow-log.md) has the figures.
+**Fix.** A lull holds back every other entry, and is taken on any log whose syncs are that slow. No pause of 67 then passed 174 ms. [The decision](../steadily-slow-log.md#holding-back-every-entry) has the figures and the cost.
 
-**Test.** `StopGateNightTest.guestsGoOnLandingWithinTheirLimitsWhenEverySyncTurnsSlow`.
+**Tests.** `StopGateNightTest.guestsGoOnLandingWithinTheirLimitsWhenEverySyncTurnsSlow` and `aCommandInThePauseWaitsForTheCommitWhenEverySyncIsSlow`, and `SteadyLogTest`.
