@@ -75,7 +75,8 @@ The whole check was run on two cores, with a line printed at each round, probe a
 | A probe took 1.5 to 3 s, and the next began only once the last was 2 s old. So each source failed that test about half of the time. | The next probe begins early by twice the last one's length. |
 | A rest of 1 s was followed by at least two rounds. | One round will do, and the rest lasts for 1.25 rounds if that is longer than 1 s. |
 
-CEPH
+With the changes, one run on three cores passed with no aborted attempt. Its pair was ordered to stop 1.0 s after its notice. Before them, one run on five cores had passed in the same way.
+Neither two cores with the changes, nor three without, were run, so **the gain is not measured**. A pair whose rounds take seconds still cannot keep a limit of 1 s.
 
 The tests are `StopNoticeRulesTest`, `StorageCheckTest` and `RoundCadenceTest`. On starved hosts the probes now follow each other with no gap, for as long as the notice stands.
 

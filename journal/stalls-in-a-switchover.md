@@ -39,7 +39,27 @@ Two things were not expected:
 The comparison with the hall's mean matters. With `bench/lab-night --stall`, every agent stalls alike and at random, so no later moment is better and any wait is waste.
 A first design had each agent report how late its timers rang. The lateness of grants shows the same, needs no new field, and works with older agents.
 
-MEASURED
+## What the wait gains and costs
+
+**The gain is not proved, and the wait costs about 2% where all agents stall at random.** Long pauses and aborts are rare, so these runs have few of them.
+Each compares 72408d5c with its parent, in turn. That commit has all the changes above, and only the wait can matter on these quick logs. Pauses are counted raw.
+
+`bench/lab-night --spells 0.04` puts each agent and link into spells of 2 s for 4% of the time, and freezes it for 70% of a spell.
+
+| three runs each | | attempts aborted | pauses past 300 ms | longest pause, ms | time over the limit |
+| --- | --- | --- | --- | --- | --- |
+| spells; 178 VMs on five crowded cores | before | 3, 2, 5 | 0, 1, 1 | 170, 308, 363 | 1.455, 1.341, 1.375 |
+| | after | 1, 1, 1 | 0, 1, 0 | 186, 303, 243 | 1.342, 1.413, 1.453 |
+| spells; 261 VMs on 32 idle cores | before | 1, 3, 0 | 0, 1, 0 | 157, 590, 154 | 1.236, 1.163, 1.189 |
+| | after | 1, 5, 1 | 0, 0, 1 | 214, 215, 441 | 1.211, 1.352, 1.230 |
+| `--stall 0.15`; the same | before | 1, 0, 1 | none | 209, 175, 161 | 1.427, 1.421, 1.447 |
+| | after | 1, 0, 2 | none | 172, 188, 129 | 1.516, 1.445, 1.466 |
+
+The larger lab had `--hosts 18 --shrink 16 --schedulers 5 --scale 128`, and ends in about 40 s, so one wait near its end shows in the ratio. Its spells begin at full strength, and a switchover in their first moments is not saved.
+The simulator moved 120 guests six times under each kind of stall. With the wait, 13 and 5 stopped guests were given back, and without it 24 and 13, in the same time. Four other settings of the rule's thresholds gave 12 to 34 and 16 to 23, so that is within the noise.
+
+On the 13 machines, with 6 to 7% of their time stolen, two runs before the change gave back 29 of 1,487 and 4 of 1,840 stopped guests, and had two pauses past the limit. One run after it gave back none of 711, and its longest pause was 238 ms.
+The leader had also become quicker between those runs. The wait is kept because the traced aborts on real machines all fell in spells that it can see.
 
 ## Why an overrun still costs the whole copy
 

@@ -23,6 +23,6 @@ The disks' work before the stop [is a step of its own](../preparing-the-stop.md)
 
 **What is left.** A switchover that needs over half of its limit after the stop still takes a second attempt. So does one whose checks alone outlast the order's time.
 
-**Tests.** `HostAgentTest.theChecksBeforeAStopDoNotCountAgainstItsPause`, and `StopGateNightTest.aPairWhoseHypervisorsAreSlowToStopItMovesAtItsFirstAttempt`.
+**Tests.** `HostAgentTest.theChecksBeforeAStopDoNotCountAgainstItsPause`, and `StopGateNightTest.aPairWhoseHypervisorsAreSlowToStopItMovesAtItsFirstAttempt`. `aSwitchoverThatNeedsOverHalfOfItsLimitIsNotGivenUp` is expected to fail. No real pair was timed again.
 
 A pair also failed once at 35 Mbps with a limit of 5 s. One member was ready over a second before the other was given up, and a stopped group's rates do not change. One lab with those settings did not repeat it.

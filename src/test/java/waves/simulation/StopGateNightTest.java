@@ -263,6 +263,16 @@ class StopGateNightTest {
     assertThat(drill.evacuate().finish().aborts()).isZero();
   }
 
+  @Test
+  @KnownBug(value = "quiet-pair-needs-a-second-attempt", failsWith = "attempts given up")
+  void aSwitchoverThatNeedsOverHalfOfItsLimitIsNotGivenUp() {
+    var drill = new Drill(Drill.hall(2, Drill::inGroup));
+    drill.at(
+        Fault.Step.STOPPED,
+        attempt -> drill.fault(Fault.Action.PAUSE, attempt.getDestination(), 0.19));
+    assertThat(drill.evacuate().finish().aborts()).as("attempts given up").isZero();
+  }
+
   private static Vm largeGuest(String name, String host) {
     return new Vm(name, host, 16L << 30, 2, "", "", "", 0.3, 0.99, Units.MB, null, List.of());
   }
