@@ -61,6 +61,10 @@ The simulator moved 120 guests six times under each kind of stall. With the wait
 On the 13 machines, with 6 to 7% of their time stolen, two runs before the change gave back 29 of 1,487 and 4 of 1,840 stopped guests, and had two pauses past the limit. One run after it gave back none of 711, and its longest pause was 238 ms.
 The leader had also become quicker between those runs. The wait is kept because the traced aborts on real machines all fell in spells that it can see.
 
+**With more stolen time, the limit held and many copies were lost.** A later run had 14% stolen, and 22 to 38% on five of its machines. It gave back 61 of 1,355 stopped guests, which is 4.5%, where the run at the top of this page had 1.1%.
+Its longest pause was 299 ms, but for one guest that a power loss of all schedulers caught. The aborts were not traced. That run had faults, and other changes too.
+Two of the changes here may have a part: the last call now costs two turns of a slow leader, and a guest whose host stops it late may now stand for a first attempt's whole time.
+
 ## Why an overrun still costs the whole copy
 
 The copy could be kept only if the hypervisor could go back from the final copy to pre-copy. These were tried on QEMU 10.0.2:
