@@ -210,13 +210,15 @@ class FastStreamTest implements OutgoingStream.Listener {
   @ValueSource(ints = {1, Limits.MOST_SIDE_CHANNELS})
   void everyChannelOpensAndResumesUnderTheLeastAllowance(int sides) {
     var trickle = new Lease(80_000, Tuning.LEAST_REAL_ALLOWANCE_BYTES, POSITIVE_INFINITY);
+    // With their packets' headers, the first messages of all channels fill the allowance.
+    Map<Route, Lease> leases = Map.of(tap.route("one", 1500), trickle);
     prepare(sides);
-    start(trickle);
+    start(leases);
     awaitMoreOnEverySide();
     assertThat(tap.connections.get()).isEqualTo(1 + sides);
 
     outgoing.lease(Map.of());
-    outgoing.lease(Map.of(tap.route("one", 0), trickle));
+    outgoing.lease(leases);
     awaitMoreOnEverySide();
     assertThat(tap.connections.get()).isEqualTo(2 * (1 + sides));
   }
@@ -268,7 +270,11 @@ class FastStreamTest implements OutgoingStream.Listener {
   }
 
   private void start(Lease lease) {
-    outgoing.lease(Map.of(tap.route("one", 0), lease));
+    start(Map.of(tap.route("one", 0), lease));
+  }
+
+  private void start(Map<Route, Lease> leases) {
+    outgoing.lease(leases);
     outgoing.start(
         sources.getFirst(), List.copyOf(sources.subList(1, sources.size())), ZstdCodec::new);
   }
