@@ -34,5 +34,6 @@ These figures are lower than the earlier ones, but **that is no gain of the code
 | option | verdict |
 | --- | --- |
 | lease streams less than `stream_gbps` when they fall a little short | Not built. The table bounds its gain. The existing ceiling on streams would also slow busy guests, which need their whole rate to converge, and a longer copy resends more. |
+| hand the rate on at the order to stop, when the final copy looks small | Not timed. On paper it saves QEMU's time to stop, 1 to 2% here. But a final copy that was underestimated would take eight times as long. |
 | blame the benchmark's relay | A wrong guess. Alone, it passed 14 Gbps on one connection at 30 ms. |
 | preallocation | [It gained nothing](one-path.md#page-faults), and is deleted. |
