@@ -256,7 +256,7 @@ final class Boosts {
             .flatMap(flight -> flight.lease.lanes.stream())
             .filter(lane -> lane.account.links.contains(link))
             .toList();
-    double exposedBytes = 0;
+    double exposedBytes = timeline.abandonedBytes(nowS);
     double longestS = 0;
     for (LaneLease lane : lanes) {
       exposedBytes += lane.exposure.bytes();

@@ -2,6 +2,7 @@ package waves.control.leader.leases;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import waves.control.Timing;
 import waves.control.Tuning;
@@ -92,6 +93,9 @@ public final class Exposure {
       bytes -= excessBytes;
       presumedBytes += excessBytes;
       landed(excessBytes, toS);
+      if (toS < lane.avoidUntilS) {
+        onTimelines(timeline -> timeline.abandon(excessBytes, toS));
+      }
     }
   }
 
@@ -126,9 +130,13 @@ public final class Exposure {
   }
 
   private void landed(double landedBytes, double atS) {
+    onTimelines(timeline -> timeline.landed(landedBytes, atS));
+  }
+
+  private void onTimelines(Consumer<LinkTimeline> entry) {
     for (LinkAccount link : lane.account.links) {
       if (link.timeline != null) {
-        link.timeline.landed(landedBytes, atS);
+        entry.accept(link.timeline);
       }
     }
   }

@@ -1,6 +1,8 @@
 package waves.control.leader.leases;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import waves.control.Timing;
 
 /**
@@ -19,6 +21,9 @@ final class LinkTimeline {
 
   /** A second is counted this much longer, since clocks that agree still differ by about that. */
   private static final double CLOCK_ERROR_S = 0.002;
+
+  /** Plain leases keep the allowance of a closed lane free for as long. */
+  private static final double ABANDONED_S = 4;
 
   private static final int SLOTS = (int) ((KEPT_S + MOST_GAIN_S) / SLOT_S) + 2;
 
@@ -55,7 +60,10 @@ final class LinkTimeline {
     }
   }
 
+  private record Abandoned(double bytes, double atS) {}
+
   private final double[] landedBytes = new double[SLOTS];
+  private final Deque<Abandoned> abandoned = new ArrayDeque<>();
   private long latestSlot;
 
   /** Starts after a past in which the link may have carried this rate. */
@@ -75,6 +83,17 @@ final class LinkTimeline {
     if (slot > latestSlot - SLOTS) {
       landedBytes[Math.floorMod(slot, SLOTS)] += bytes;
     }
+  }
+
+  /** A stalled lane was reset with these bytes unanswered. A proxy on its path may still hold them. */
+  void abandon(double bytes, double nowS) {
+    abandoned.add(new Abandoned(bytes, nowS));
+  }
+
+  /** What lanes have lately abandoned, and may yet land. */
+  double abandonedBytes(double nowS) {
+    abandoned.removeIf(old -> nowS - old.atS > ABANDONED_S);
+    return abandoned.stream().mapToDouble(Abandoned::bytes).sum();
   }
 
   private void passTo(long slot) {
