@@ -171,7 +171,7 @@ public final class Receipts {
       if (lane.carriedAtS > lane.steadySinceS + SETTLING_S && isBusy(flight, lane, use)) {
         window.watch(
             flight.measuredAtS() - lane.carriedAtS,
-            lane.grantedBytesPerS,
+            (long) (lane.grantedBytesPerS / flight.sender.clock.pace()),
             use.getCarriedBytes() - lane.carriedBytes);
       }
       lane.carriedAtS = flight.measuredAtS();
