@@ -44,7 +44,10 @@ final class Overbooking {
   private static final double REVIEW_S = 0.5;
   private static final double TRIAL_S = 4;
 
-  /** It ends after two trials that carry less than plain leases did, or one below this share. */
+  /** A trial fails unless it recovers this share of what plain leases lost. Less may be noise. */
+  private static final double LEAST_RECOVERED_SHARE = 0.2;
+
+  /** It ends after two trials that fail, or one that carries under this share of what it must. */
   private static final double FAR_WORSE_SHARE = 0.85;
 
   /**
@@ -61,7 +64,13 @@ final class Overbooking {
   /** After the last boost, rates stay low until no second that holds it can be overfilled. */
   private static final double ENDING_S = 0.6;
 
-  private static final double FIRST_REST_S = 4;
+  /** The rest after an end that says nothing against overbooking. */
+  private static final double SHORT_REST_S = 4;
+
+  /** Each change costs link time, so the rest doubles after each failure that comes this soon. */
+  private static final double PROVEN_S = 60;
+
+  private static final double FIRST_REST_S = 15;
   private static final double LONGEST_REST_S = 240;
 
   private enum State {
@@ -92,7 +101,7 @@ final class Overbooking {
   private int stalledReadings;
   private int trialReviews;
 
-  /** The last trial carried less than plain leases had. */
+  /** The last trial carried too little. */
   private boolean failed;
 
   /** {@code flights} is a live view. */
@@ -223,20 +232,27 @@ final class Overbooking {
       factor = Math.clamp(factor + step * FACTOR_STEP, 1, MOST_FACTOR);
     }
     if (!isPossible()) {
-      end(FIRST_REST_S);
+      end(SHORT_REST_S);
     } else if (++trialReviews * REVIEW_S >= TRIAL_S) {
-      boolean failedBefore = failed;
-      double rivalShare = Math.max(plainShare, timeS < plainShareLapsesAtS ? 0 : USUAL_PLAIN_SHARE);
-      failed = carriedShare(nowS) < rivalShare;
-      if (stalledReadings <= CALM_SHARE * readings
-          || (failed && failedBefore)
-          || carriedShare(nowS) < FAR_WORSE_SHARE * rivalShare) {
-        end(restS);
-        restS = Math.min(2 * restS, LONGEST_REST_S);
-      } else {
-        restS = failed ? restS : FIRST_REST_S;
-        beginTrial();
-      }
+      judgeTrial(carriedShare(nowS));
+    }
+  }
+
+  private void judgeTrial(double carriedShare) {
+    double neededShare =
+        Math.max(
+            plainShare + LEAST_RECOVERED_SHARE * (1 - plainShare),
+            timeS < plainShareLapsesAtS ? 0 : USUAL_PLAIN_SHARE);
+    boolean failedBefore = failed;
+    failed = carriedShare < neededShare;
+    if (stalledReadings <= CALM_SHARE * readings) {
+      end(SHORT_REST_S);
+    } else if ((failed && failedBefore) || carriedShare < FAR_WORSE_SHARE * neededShare) {
+      restS = timeS - changedAtS > PROVEN_S ? FIRST_REST_S : restS;
+      end(restS);
+      restS = Math.min(2 * restS, LONGEST_REST_S);
+    } else {
+      beginTrial();
     }
   }
 
