@@ -29,17 +29,17 @@ If all hosts stall together, nobody can take the rate. A stall of 59 ms on avera
 
 **A: overbook the link.** The leader keeps a timeline of what has landed, and lends what is left in short boosts above a low base rate. [The architecture](../docs/architecture.md#overbooking) has its rules.
 
-**B: each lane catches up by itself,** for up to 120 ms, and falls as far behind again at every later quarter of a second (16a2f1de). It needs no message, and only about 90 lines.
+**B: each lane catches up by itself,** for up to 120 ms, and falls as far behind again at every later quarter of a second (16a2f1de, [sliding-lanes](sliding-lanes.md)). It needs no message, and only about 90 lines.
 On paper it takes 1.15 to 1.17 times the bytes' time if a stream can run at twice its lease, 1.22 at 1.25 times, and gains nothing at its limit.
 
 | ratio, on real processes | before | A | B |
 | --- | --- | --- | --- |
 | one link, 144 VMs, `--stall 0.15` | 1.394, 1.409 | 1.231 | 1.282, 1.255 |
-| the same with `--together` | 1.246 | not run | 1.169 |
+| the same with `--together` | 1.246 | not run; 1.17 in the simulator | 1.169 |
 
 A was kept. It is faster where hosts stall apart, gains with more lanes on a link, and also recovers what handovers leave unused. B's repeated gap can fall in a final copy, which aborted it.
 B also keeps the room only over whole quarters of a second, which is where the audit looks, and could pass it by 120 ms in between. A keeps every span of 0.25 s or more.
-B is the better one where all hosts stall together. The two were not combined, since A's timeline relies on lanes that never send more than their allowances at once.
+B may be the better one where all hosts stall together. The two were not combined, since A's timeline relies on lanes that never send more than their allowances at once.
 
 ## How A was shaped
 
@@ -65,9 +65,23 @@ The simulator then got the same stalls (`waves simulate --stall 0.15`, with the 
 | every 20 ms, and overbooked until they last only 22 to 35 ms; three seeds | 94.2 to 94.7 | 1.132 to 1.191 |
 | each migration spread evenly over the links; three seeds | 95.7 to 96.0 | 1.124 to 1.134 |
 
+Before the last row, other shares of stalled time gave 1.086 against 1.153 at 5%, and 1.361 against 1.548 at 30%. At 2% nothing changed, since the links were not overbooked. A calm hall is not either.
+
 ## On real processes
 
-In turn with 039c8988 on 32 idle cores, the first version took 1.247, 1.252 and 1.239 times the limit, against 1.381, 1.364 and 1.405. The links carried 86% of their budgets, against 77%.
+In turn with 039c8988 on 32 idle cores, with the command above, the first version took **1.247, 1.252 and 1.239** times the limit, against 1.381, 1.364 and 1.405. The links carried 86% of their budgets, against 77%.
+The final version has shorter frames, and has not been timed on an idle machine. One link of it carried 88 to 91% on a busy one.
+
+**On 13 separate machines it has shown no gain.** These are the shares of the budgets carried from 10 to 110 s, one run each. The machines' hosts stole different shares in each run, so no pair is a fair comparison.
+
+| version | overbooked | carried | stolen | its rival on the same machines |
+| --- | --- | ---: | ---: | --- |
+| the first | a quarter of the time | 70% | 16% | b41f9d86: 81% |
+| 9eab3d47 | never, since plain leases lost little | 93.5% | 6% | its parent: 88% |
+| 4e377913 | about half of the time | 71% | 16% | b41f9d86: 80%, with 11% stolen |
+
+Real stalls are shorter and more frequent than the benchmark's, and hit a whole machine's agents, its link and the leader alike. In the last run the overbooked spans were no fuller than the plain ones, and the leader kept changing between them.
+A trial must now recover a fifth of what plain leases lost, and failures are followed by rests of 15 s to 4 minutes. That has not been run on separate machines.
 
 ## What went wrong
 
@@ -76,6 +90,8 @@ In turn with 039c8988 on 32 idle cores, the first version took 1.247, 1.252 and 
 - **On 13 machines the first version carried 70%, where b41f9d86 carried 81%.** While it was on it reached 85 to 90%. But it switched itself off every few seconds, most likely because one path looked long, and each change cost a second or more.
   A long path now only keeps it from starting, and the margin no longer restarts from 5 ms.
 - **Frames filled half of the wide margin.** A frame counts from its first token until its answer, so frames of up to 22 ms alone took most of U. They are now 4 ms.
+- **A packet capture found that wrong clocks passed the budget,** by a [leap](bugs/source-clock-leap-passes-an-overbooked-link.md) or by [running fast together](bugs/fast-leader-and-sources-overbook-past-the-budget.md). The simulator's lanes keep true time, and had hidden the first.
+- The same capture saw a second of 1.013 of the budget when a frozen proxy delivered the bytes of lanes that had been reset. A timeline now keeps room for such bytes for 4 s, as plain leases do. Three such freezes then stayed within 10 ms of the room.
 - On six cores that the lab kept busy, that first version took 1.69 times the limit, against 1.53 with plain leases.
 
 ## What it costs
@@ -87,9 +103,13 @@ In turn with 039c8988 on 32 idle cores, the first version took 1.247, 1.252 and 
 
 ## What stands in the way
 
-The aim of 1.12 is **missed**. Pages sent again and frames take 7% of the limit, so it needs links that carry 97%, and a U of about 22 ms.
+- **The aim of 1.12 is missed.** Pages sent again and frames take 7% of the limit, and the start and the tail 2%. So it needs links that carry 97%, which is a U of about 24 ms. Stalls of 15% at both ends leave about 10 ms unknown on average, and much more at times.
+  Real frames and their answers add 10 ms, which the simulator leaves out. It reaches 1.12 to 1.17.
+- **The aim of 95% on separate machines is missed.** Boosts need a leader that answers within about 20 ms, and stalls that spare most lanes of a link. Neither held there.
 
 ## The checks
 
 `model/boosts.pml` holds in 3.2 million states, with late readings, late boosts and a new leader that knows nothing of them. It fails if a reading is dated by its arrival, if saved tokens are left out,
 if a boost counts from its arrival, or if it may run to the end of its lease. It has only the budget's second and true clocks. `OverbookingTest` and `bench/faults --stalled` cover the room and wrong clocks.
+
+The first 1,200 seeds of `--stalled` kept every promise, before the changes for wrong clocks. In one, the log's figure for a pause was 53 ms too long, which was not traced.

@@ -85,7 +85,9 @@ final class LinkTimeline {
     }
   }
 
-  /** A stalled lane was reset with these bytes unanswered. A proxy on its path may still hold them. */
+  /**
+   * A stalled lane was reset with these bytes unanswered. A proxy on its path may still hold them.
+   */
   void abandon(double bytes, double nowS) {
     abandoned.add(new Abandoned(bytes, nowS));
   }
