@@ -59,7 +59,20 @@ Clients at one address cannot be told apart before the handshake. So one that di
 `checks/saturate --seconds 3` ran once in full, at 45,051 VMs on three heaps of 512 MiB. The schedulers, the agents and the flood shared three cores of a machine with a load of 50 to 60, at times with a build.
 
 No scheduler ended in any of the 44 floods, no request got a 500, and guests landed in every one. 40 floods met every condition. In the other four the lead changed, and in two of those `pause` took 2.6 and 4.7 s.
-Those four were checked evacuations, `/v1/report`, and `/v1/ledger` and `/v1/night` beside new files. The two floods of files in JSON had no command accepted in their short time, so the check now waits for that.
+Those four were checked evacuations, `/v1/report`, and `/v1/ledger` and `/v1/night` beside new files. The two floods of files in JSON had no command accepted in their short time, so the check now waits for that. Run again so, on cores shared with a whole CI run, they ended no scheduler and guests landed. But one held `pause` for 3.5 s, and in the other the lead changed. Neither was traced.
 
 What stands in the way is the heap. After drains and their events, the leader of that site keeps about 290 MB, and a plan or new files add 100. The collector's marking then falls behind on crowded cores,
 and a full collection of 0.8 to 1.3 s costs the lead. Since that run a report reserves twice as much, and the rows of `/v1/drains`, whose flood held `pause` for 1.9 s, wait for their client's turn.
+
+Waiting for a plan has its price on that heap. With new files every 20 s on crowded cores, plans were made almost without a break: two reads of the report had no answer in 90 s, and one `waves evacuate` of nine gave up after 30 s.
+
+## Five schedulers, and full and slow disks
+
+Five schedulers of 512 MiB had 6,000 VMs and no agents, while three connections repeated an `exclude` of them all. Each case ran once.
+
+| fault | outcome |
+| --- | --- |
+| The disks of one, of two and then of all five were filled, the leader's among them | Each such scheduler exited with 1, and came back once it had room. While a majority was left, `pause` took 0.2 to 0.5 s. All 145 acknowledged commands were kept. |
+| Every sync on every scheduler took 100 ms longer | The lead did not change, 15 pauses took 0.15 to 0.48 s, and all 76 acknowledged commands were kept. |
+
+`checks/saturate --schedulers 5` has not been run.
