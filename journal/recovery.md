@@ -50,6 +50,26 @@ With no fault, that run had gaps of up to 6.7 s, since large groups copy for tha
 | the last listing is in the log | 21 |
 | the first lease; the first landing | 21; 21.7 |
 
+## A million VMs
+
+`PHASE_S=16 bench/ten-times --region`, with 18,000 agents and `ulimit -n 20000`, on 32 idle cores. The runs of 549fd35c were not in turn with the others, which were made on another such machine.
+
+| three runs each | 7eb84657 | b41f9d86 | 549fd35c |
+| --- | --- | --- | --- |
+| runs that ended | 3 | 1 | 3, in 405 to 444 s |
+| `status`, p99 of the worse phase, ms | 160, 435, 804 | 45,654, 1,219, 714 | 327, 233, 291 |
+| the decision thread's longest turn, s | 8.3, 7.5, 8.3 | 1.4, 0.9, 1.3 | 1.4, 1.1, 1.0 |
+| link time lost to a leader that is frozen for 5 s, s | 8.9, 6.0, 12.0 | 8.7, 18.4, 5.4 | 6.6, 3.3, 3.1 |
+| link time lost to a killed leader, s | 2.2, 2.3, 2.8 | 6.1 | 1.6, 1.3, 1.2 |
+| a follower restarts, s | 15 to 26 | 26 to 63 | **28.5 to 29.6** |
+| longest downtime while followers restart, ms | | | **1,356, 537, 468** |
+| longest downtime while 5,000 agents come back, ms | | | 158, **721, 301** |
+| longest downtime while an empty disk fills, ms | | | **1,030**, 207, 196 |
+
+No leader stepped down, and no log spoke of a shortage of descriptors. The bold figures were not traced.
+The downtimes come while thousands of agents shake hands. The agents share six processes here, so the benchmark may cause them, and so may taking agents in during a start.
+All agents also share one address, so its limit on callers without a certificate turned thousands of dials away, which may lengthen a restart.
+
 ## Options that lost
 
 | option | why not |
