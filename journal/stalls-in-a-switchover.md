@@ -32,7 +32,7 @@ Two things were not expected:
 
 | change | rows | |
 | --- | --- | --- |
-| A unit waits out a spell (`StallWatch`) | 1 to 3 | Each report of a source shows how long its stream's oldest frame has waited, and how late the last grant and the report were. A unit is not stopped while a member's mean of the last half second is over 5% of its limit, and over three times the hall's mean. It waits for 3 s at most, and hands its rate on meanwhile. |
+| A unit waits out a spell (`StallWatch`, 72408d5c; since removed) | 1 to 3 | Each report of a source shows how long its stream's oldest frame has waited, and how late the last grant and the report were. A unit is not stopped while a member's mean of the last half second is over 5% of its limit, and over three times the hall's mean. It waits for 3 s at most, and hands its rate on meanwhile. |
 | The last call is left out only for a distant hall (`HallDistances`) | 1, 2 | The choice went by one host's quickest message of the last few seconds. A busy leader made all of those slow, so the call was dropped just when it was needed. |
 | A slow log is kept clear for the commit | 9, 10 | [Its own page](steadily-slow-log.md#holding-back-every-entry) has the figures. |
 
@@ -41,7 +41,7 @@ A first design had each agent report how late its timers rang. The lateness of g
 
 ## What the wait gains and costs
 
-**The gain is not proved, and the wait costs about 2% where all agents stall at random.** Long pauses and aborts are rare, so these runs have few of them.
+**The wait showed no clear gain, and cost about 2% where all agents stall at random, so it was removed.** Long pauses and aborts are rare, so these runs have few of them.
 Each compares 72408d5c with its parent, in turn. That commit has all the changes above, and only the wait can matter on these quick logs. Pauses are counted raw.
 
 `bench/lab-night --spells 0.04` puts each agent and link into spells of 2 s for 4% of the time, and freezes it for 70% of a spell.
@@ -59,7 +59,10 @@ The larger lab had `--hosts 18 --shrink 16 --schedulers 5 --scale 128`, and ends
 The simulator moved 120 guests six times under each kind of stall. With the wait, 13 and 5 stopped guests were given back, and without it 24 and 13, in the same time. Four other settings of the rule's thresholds gave 12 to 34 and 16 to 23, so that is within the noise.
 
 On the 13 machines, with 6 to 7% of their time stolen, two runs before the change gave back 29 of 1,487 and 4 of 1,840 stopped guests, and had two pauses past the limit. One run after it gave back none of 711, and its longest pause was 238 ms.
-The leader had also become quicker between those runs. The wait is kept because the traced aborts on real machines all fell in spells that it can see.
+The leader had also become quicker between those runs.
+
+One more run on those machines, with 12% stolen, switched the wait on and off every 20 s, so that both met the same stalls. With it, 40 of 495 stopped guests were given back, six pauses passed the limit, and the links carried 84.5%.
+Without it those figures were 4 of 531, none, and 85.7%. A few groups make up most of such counts, so that does not show harm. But no measurement has shown a gain beyond its noise.
 
 **With more stolen time, the limit held and many copies were lost.** A later run had 14% stolen, and 22 to 38% on five of its machines. It gave back 61 of 1,355 stopped guests, which is 4.5%, where the run at the top of this page had 1.1%.
 Its longest pause was 299 ms, but for one guest that a power loss of all schedulers caught. The aborts were not traced. That run had faults, and other changes too.

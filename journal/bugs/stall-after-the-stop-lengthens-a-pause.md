@@ -13,7 +13,7 @@ usually slow, the time to give up and the commit could add up to 120% of the lim
 - After three stalls at most 10 s apart, no guest stops until the log has done without for twice that gap.
 - No order allows more than the limit less the present commit time and 5%.
 - The manual now demands that schedulers have cores and disks of their own, which is what a small lab's shared-cores mode makes up for.
-- A guest is not stopped while its hosts, its path or the leader are in [a spell of stalls](../stalls-in-a-switchover.md). That page traces ten long pauses.
+- To wait out [a spell of stalls](../stalls-in-a-switchover.md) was built, gained nothing, and was removed. That page traces ten long pauses.
 
 **What cannot be fixed.** Once the commit is on its way, nothing may resume the guest but its outcome. A stall of a disk or a CPU
 that begins then cannot be foreseen, and nor can the first three of a habit.

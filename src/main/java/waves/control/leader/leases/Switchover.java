@@ -21,9 +21,6 @@ public final class Switchover {
   /** An order to stop is repeated for this share of the time that the switchover has. */
   private static final double ORDER_SHARE = 0.25;
 
-  /** A spell of stalls shows within about this time, and is forgotten as quickly. */
-  private static final double LATENESS_MEMORY_S = 0.5;
-
   private enum State {
     RUNNING,
 
@@ -37,13 +34,11 @@ public final class Switchover {
   }
 
   public final StopNotice notice = new StopNotice();
-  public final Lateness lateness = new Lateness(LATENESS_MEMORY_S);
 
   private State state = State.RUNNING;
   private boolean deciding;
   private double fitAtS = LeaderAttempt.NEVER;
   private double slowLogSinceS = LeaderAttempt.NEVER;
-  private double stalledSinceS = LeaderAttempt.NEVER;
   private double firstOrderedAtS = LeaderAttempt.NEVER;
   private double orderedAtS = LeaderAttempt.NEVER;
   private double giveUpS = LeaderAttempt.NEVER;
@@ -73,12 +68,6 @@ public final class Switchover {
     enter(State.DEFERRED);
     slowLogSinceS = logIsSlow ? Math.min(slowLogSinceS, nowS) : LeaderAttempt.NEVER;
     return logIsSlow ? nowS - slowLogSinceS : 0;
-  }
-
-  /** Returns how long ago stalls first kept it from stopping. */
-  public double awaitCalm(double nowS) {
-    stalledSinceS = Math.min(stalledSinceS, nowS);
-    return nowS - stalledSinceS;
   }
 
   /**

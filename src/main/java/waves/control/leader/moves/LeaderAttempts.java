@@ -286,7 +286,6 @@ public final class LeaderAttempts {
     boolean followUp = part.getStep() != flight.reports.sourceStep();
     flight.hearSource(part, nowS);
     boolean dated = report.getTerm() == term && report.hasSentAfterS();
-    gate.stalls.hearSource(flight, dated ? nowS - report.getSentAfterS() : 0, nowS);
     flight.switchover.heard(part.getStep() == Step.COPYING, dated ? report.getSentAfterS() : nowS);
     flight.pause.hearSource(report, part, report.getTerm() == term);
     if (report.getIncarnation() == flight.attempt.getSourceIncarnation()) {

@@ -82,8 +82,6 @@ public final class StopGate {
   /** Since when a slow log has kept guests from stopping, and the latest one's downtime limit. */
   private record Deferral(double sinceS, double limitS) {}
 
-  final StallWatch stalls = new StallWatch();
-
   private final Collection<LeaderAttempt> undecided;
   private final LogSpeed log;
   private final SubmittedEntries outbox;

@@ -347,10 +347,6 @@ public final class Switchovers {
       defer(unit, false, nowS);
       return nowS + WINDOW_POLL_S;
     }
-    if (gate.stalls.holdsBack(unit, limitS, nowS)) {
-      defer(unit, false, nowS);
-      return nowS + TURN_POLL_S;
-    }
     if (awaitsSources(unit, nowS) || rightOfWay.clearAhead(unit, limitS, nowS)) {
       return nowS + TURN_POLL_S;
     }
