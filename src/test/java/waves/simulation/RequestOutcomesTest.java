@@ -6,6 +6,7 @@ import com.google.protobuf.TextFormat;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import waves.KnownBug;
 import waves.control.ledger.inventory.Inventories;
 import waves.control.proto.Command;
 import waves.control.proto.Reply;
@@ -163,6 +164,48 @@ class RequestOutcomesTest {
     assertThat(drain("a0"))
         .returns(resumed.getEpochMs() + 1_000, DrainStatus::deadlineEpochMs)
         .returns(true, DrainStatus::late);
+  }
+
+  @Test
+  void aRepeatWithNoStartIsToldOfTheStart() throws IOException {
+    give("drain { hosts: 'a0' start_epoch_ms: %d }".formatted(Scene.EPOCH_MS + 36_000_000), 1);
+    assertThat(give("drain { hosts: 'a0' }", 1).getMessage()).contains("it starts at");
+  }
+
+  @Test
+  @KnownBug(value = "drains-move-counts-for-a-waiting-request", failsWith = "the move's reason")
+  void aCancelledMoveSaysSoThoughADrainHasMovedItsGuest() throws IOException {
+    Reply move = give("move { vms: 'vm0' to: 'b1' }", 0);
+    give("cordon { host: 'b1' cordoned: true }", 1);
+    give("drain { hosts: 'a0' }", 30);
+    give("cancel { vms: 'vm0' }", 5);
+
+    assertThat(openedBy(move).reason()).as("the move's reason").isNotNull();
+  }
+
+  @Test
+  @KnownBug(value = "reused-name-puts-a-guest-back-on-its-shelter", failsWith = "the guest's host")
+  void aGuestStaysHomeThoughTheDrainThatShelteredItIsForgotten() throws IOException {
+    give("drain { hosts: 'a0' put_back: true }", 30);
+    String shelter = hostOf("vm0");
+    give("drain { hosts: '%s' put_back: true }".formatted(shelter), 30);
+    give("steer_drain { done: 'a0' }", 30);
+    give("drain { hosts: 'a0' put_back: true }", 30);
+    give("steer_drain { done: 'a0' }", 30);
+    give("steer_drain { done: '%s' }".formatted(shelter), 30);
+
+    assertThat(hostOf("vm0")).as("the guest's host").isEqualTo("a0");
+  }
+
+  @Test
+  @KnownBug(value = "own-rack-move-outlasts-its-drain", failsWith = "the move's state")
+  void aMoveToItsOwnRackEndsWithTheDrainThatCalledForIt() throws IOException {
+    give("set_paused: true", 0);
+    give("drain { hosts: 'a0' }", 1);
+    give("move { vms: 'vm0' to: 'hall:a' }", 1);
+    give("steer_drain { name: 'a0' end: true }", 5);
+
+    assertThat(drain("move-vm0").state()).as("the move's state").isEqualTo(DrainStatus.State.ENDED);
   }
 
   @Test

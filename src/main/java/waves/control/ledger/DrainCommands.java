@@ -60,7 +60,9 @@ record DrainCommands(Ledger ledger, long epochMs) {
     } else if (known != null && repeats) {
       requireSameStart(known, asked.getStartEpochMs());
       put(repeated(known, asked.toBuilder().clearStartEpochMs().build()), "");
-      return reply(asked.getName(), "was asked for already");
+      Reply.Builder reply = reply(asked.getName(), "was asked for already");
+      Commands.addNote(reply, known.getPaused());
+      return reply;
     }
     Request.Builder drain =
         draft(asked).addAllRuns(known == null ? List.of() : known.getRunsList());
