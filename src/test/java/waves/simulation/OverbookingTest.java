@@ -1,5 +1,6 @@
 package waves.simulation;
 
+import waves.control.proto.Cancel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -87,6 +88,15 @@ class OverbookingTest {
     assertThat(isOverbooked(drill.pass(10))).isFalse();
     assertThat(carriedGbps(drill.pass(20), false, 5)).isGreaterThan(0.98 * BUDGET_GBPS);
     drill.finish();
+  }
+
+  @Test
+  void plainLeasesReturnOnceNoLinkIsFull() {
+    Drill drill = overbooked(30);
+    var allButOne = Cancel.newBuilder().addAllVms(List.of("vm1", "vm2", "vm3", "vm4", "vm5"));
+    drill.ask(Command.newBuilder().setCancel(allButOne));
+    assertThat(isOverbooked(drill.pass(15))).isFalse();
+    assertThat(drill.ledger().fleet().vmsLeft()).isOne();
   }
 
   @Test

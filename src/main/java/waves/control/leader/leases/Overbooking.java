@@ -244,7 +244,8 @@ final class Overbooking {
             plainShare + LEAST_RECOVERED_SHARE * (1 - plainShare),
             timeS < plainShareLapsesAtS ? 0 : USUAL_PLAIN_SHARE);
     boolean failedBefore = failed;
-    failed = carriedShare < neededShare;
+    // With no link full, something else holds the migrations up, and boosts only load the leader.
+    failed = Double.isNaN(carriedShare) || carriedShare < neededShare;
     if (stalledReadings <= CALM_SHARE * readings) {
       end(SHORT_REST_S);
     } else if ((failed && failedBefore) || carriedShare < FAR_WORSE_SHARE * neededShare) {
