@@ -70,7 +70,7 @@ Before the last row, other shares of stalled time gave 1.086 against 1.153 at 5%
 ## On real processes
 
 In turn with 039c8988 on 32 idle cores, with the command above, the first version took **1.247, 1.252 and 1.239** times the limit, against 1.381, 1.364 and 1.405. The links carried 86% of their budgets, against 77%.
-The final version has shorter frames, and has not been timed on an idle machine. One link of it carried 88 to 91% on a busy one.
+The final version has shorter frames, and took **1.236, 1.202 and 1.175** in turn with b41f9d86.
 
 **On 13 separate machines it has shown no gain.** These are the shares of the budgets carried from 10 to 110 s, one run each. The machines' hosts stole different shares in each run, so no pair is a fair comparison.
 
@@ -81,7 +81,7 @@ The final version has shorter frames, and has not been timed on an idle machine.
 | 4e377913 | about half of the time | 71% | 16% | b41f9d86: 80%, with 11% stolen |
 
 Real stalls are shorter and more frequent than the benchmark's, and hit a whole machine's agents, its link and the leader alike. In the last run the overbooked spans were no fuller than the plain ones, and the leader kept changing between them.
-A trial must now recover a fifth of what plain leases lost, and failures are followed by rests of 15 s to 4 minutes. That has not been run on separate machines.
+A trial must now recover a fifth of what plain leases lost, and failures are followed by rests of 15 s to 4 minutes. [The later runs](full-links.md) on separate machines are level with b41f9d86, but for one whose leader stalled.
 
 ## What went wrong
 

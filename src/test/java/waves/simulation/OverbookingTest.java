@@ -1,6 +1,5 @@
 package waves.simulation;
 
-import waves.control.proto.Cancel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -12,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import waves.audit.evidence.Event;
 import waves.control.proto.AttemptReport;
+import waves.control.proto.Cancel;
 import waves.control.proto.Command;
 import waves.control.proto.MoveVms;
 import waves.control.proto.SetBudget;
