@@ -77,7 +77,7 @@ The final version has shorter frames, and took **1.236, 1.202 and 1.175** in tur
 | version | overbooked | carried | stolen | its rival on the same machines |
 | --- | --- | ---: | ---: | --- |
 | the first | a quarter of the time | 70% | 16% | b41f9d86: 81% |
-| 9eab3d47 | never, since plain leases lost little | 93.5% | 6% | its parent: 88% |
+| b0c76f03 | never, since plain leases lost little | 93.5% | 6% | its parent: 88% |
 | 4e377913 | about half of the time | 71% | 16% | b41f9d86: 80%, with 11% stolen |
 
 Real stalls are shorter and more frequent than the benchmark's, and hit a whole machine's agents, its link and the leader alike. In the last run the overbooked spans were no fuller than the plain ones, and the leader kept changing between them.
