@@ -441,3 +441,13 @@ A second model read the first version, which fell back to any earlier copy, and 
 ## An overlay that the definition called raw
 
 `LibvirtDiskMovesIT.anImageThatTheNextBootRestsOnIsNotLeftBehind` pointed the stored definition at a qcow2 overlay and left the disk's format as `raw`. That boot would never open the backing image, and since b2ca9eed the agent reads no header of a raw disk. The definition now says `qcow2`, and the test expects the same refusal. Nobody else has read the change.
+
+## Three tests that were overwritten
+
+e75639e4 wrote a new `CommandCostTest` over the old one. That dropped `aHeavyCommandIsLoggedOnlyAfterTheSwitchoverThatItFound`, `onlyACommandThatCouldAlterThePlanBringsANewOne` and `aVeryLargeHallIsForecastWhole`.
+All three pass unchanged on 4089a85b. They have yet to be put back, from 039c8988, under another class name.
+
+## Left VMs and agents that list no marks
+
+`ShutOffVmsTest` and two tests of `StayingDefinitionsTest` [changed with the use marks](use-marks.md). A model-run test read the change to `ShutOffVmsTest`. It found the old expectation to be the bug, and the new test slightly less strict:
+it would also pass if a restart lost the decision, which `StayingDefinitionsTest` covers.
